@@ -134,7 +134,7 @@ func openEngine(fileSystem *disk.FS, directory string, inventory *inventory.Inve
 	}
 	e.applied = e.durable
 	e.rows.SkipNumbersBelow(e.durable.NextRowFileNumber)
-	e.rows.LoadSalt(e.durable.RowSalt)
+	e.rows.LoadMark(e.durable.RowMark)
 	e.appliedSlot.Store(uint64(e.durable.AppliedSlot))
 	e.durableSlot.Store(uint64(e.durable.AppliedSlot))
 	e.openPointIndex(budget)

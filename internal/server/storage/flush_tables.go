@@ -63,7 +63,7 @@ func (e *engine) ingestTables(write func(*tableSetWriter) error) error {
 func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
 	stored := job.metadata
 	if stored.Version >= wire.Version6 {
-		stored.RowSalt = e.rows.EnsureSalt()
+		stored.RowMark = e.rows.EnsureMark()
 	}
 	tables.namePrefix, tables.indexUpdates = job.tablePrefix, &e.flushedUpdates
 	tables.syncs.Go(func() error { return e.records.SyncRecords(job.recordSync) })

@@ -102,14 +102,30 @@ func TestRowFileOfAnotherStoreIsReported(t *testing.T) {
 	}
 }
 
-func TestRowFilesGetTheirSaltOnlyOnceVersion6IsActive(t *testing.T) {
-	var unsalted [][]byte
+func TestRowFileOfAStoreOfAnotherVersionIsReported(t *testing.T) {
+	for _, versions := range []map[string]int{{"900": wire.Version6, "100": wire.Version6 - 1}, {"900": wire.Version6 - 1, "100": wire.Version6}} {
+		requireRefusalOfForeignRowFile(t, func(balance string) vfs.FS {
+			options := newVersionedOptions(versions[balance])
+			storage := openTestStorage(t, options)
+			writeBalance(t, storage.Store, "balance", balance)
+			require.NoError(t, storage.Close())
+			options.GetActiveVersion = func() int { return wire.Version6 }
+			storage = openTestStorage(t, options)
+			applyBatch(t, storage.Store, &state.WriteBatch{AppliedSlot: 2})
+			require.NoError(t, storage.Close())
+			return options.FS
+		})
+	}
+}
+
+func TestRowFilesGetTheirMarkOnlyOnceVersion6IsActive(t *testing.T) {
+	var unmarked [][]byte
 	requireRefusalOfForeignRowFile(t, func(balance string) vfs.FS {
 		options := newVersionedOptions(wire.Version6 - 1)
 		storage := openTestStorage(t, options)
 		writeBalance(t, storage.Store, "earlier", "1")
 		require.NoError(t, storage.Close())
-		unsalted = append(unsalted, readTree(t, options.FS, testDirectory)[storage.Store.engine.Load().rows.GetPath(1)])
+		unmarked = append(unmarked, readTree(t, options.FS, testDirectory)[storage.Store.engine.Load().rows.GetPath(1)])
 
 		options.GetActiveVersion = func() int { return wire.Version6 }
 		storage = openTestStorage(t, options)
@@ -120,6 +136,6 @@ func TestRowFilesGetTheirSaltOnlyOnceVersion6IsActive(t *testing.T) {
 		require.Equal(t, "1", earlier)
 		return options.FS
 	})
-	require.NotEmpty(t, unsalted[0])
-	require.Equal(t, unsalted[0], unsalted[1])
+	require.NotEmpty(t, unmarked[0])
+	require.Equal(t, unmarked[0], unmarked[1])
 }

@@ -37,16 +37,16 @@ func (s *Store) createReceiver() *snapshot.Receiver {
 	return snapshot.NewReceiver(s.disk, s.directory, snapshot.Options{
 		BytesPerSecond: o.SnapshotBytesPerSecond, MemoryBytes: o.MemoryBytes, MaxStreamCount: getMaxStreamCount(o.OpenTableCount),
 		BlockCacheBytes: newMemoryBudget(MinMemoryBytes).blockCacheBytes, Rows: o.getRowOptions(s.disk.MeasureSpace(s.directory)),
-		Records: o.getRecordOptions(), Sizes: o.snapshotSizes, CheckSpace: s.checkSnapshotSpace, GetTime: o.clock.Now, CreateRowSalt: o.createRowSalt,
+		Records: o.getRecordOptions(), Sizes: o.snapshotSizes, CheckSpace: s.checkSnapshotSpace, GetTime: o.clock.Now, CreateRowMark: o.createRowMark,
 	})
 }
 
-// createRowSalt returns the salt for all files of a new store, or none while an earlier release may have to read them.
-func (o *Options) createRowSalt() schema.RowSalt {
+// createRowMark returns the mark for all files of a new store, or none while an earlier release may have to read them.
+func (o *Options) createRowMark() schema.RowMark {
 	if o.GetActiveVersion == nil || o.GetActiveVersion() < wire.Version6 {
-		return schema.RowSalt{}
+		return schema.RowMark{}
 	}
-	return schema.NewRowSalt(0)
+	return schema.NewRowMark(0)
 }
 
 // ReceiveSnapshot copies the state of a group beside this store, at the result of chooseCutSlot if the sources can

@@ -2,11 +2,13 @@
 //
 // A row is appended to a file once and read with one disk read. A file is named by a rising number and consists of pages of 4,096 bytes:
 //
-//   - 4 bytes: CRC-32C of the rest of the page, starting from the file's number times 0x9e3779b1 plus the page's index plus the salt.
-//     That is a random number of the store, in row_salt of its metadata, or 0 for a file from before format version 6.
+//   - 4 bytes: CRC-32C of the rest of the page, starting from the file's number times 0x9e3779b1 plus the page's index.
 //   - 4 bytes: total size of the rows that start in this page or an earlier one.
 //   - 2 bytes: offset in the payload of the first row that starts in it, or 4,086.
 //   - 4,086 bytes: payload.
+//
+// From format version 6, the first payload of a new file begins with the store's random ID (4 bytes), which row_mark in the metadata holds.
+// It is compared when the file is opened for reading.
 //
 // The payloads form one stream of rows. A row is the length of its body as a varint; twice the length of its key as a varint, plus 1 if the
 // body is an S2 block; the key; and the body, which is the version as a varint and then the value. Bodies of 192 bytes or more are

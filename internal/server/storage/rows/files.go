@@ -46,8 +46,9 @@ const (
 // File describes a file. Files.mutex guards the fields from state on.
 type File struct {
 	Number         uint64
-	salt           uint32
-	hasPartialPage bool // A crash has interrupted a write.
+	storeID        uint32 // That of schema.RowMark, or 0 if the file is older.
+	isForeign      bool   // Set while reader is opened.
+	hasPartialPage bool   // A crash has interrupted a write.
 	state          rowFileState
 	pageCount      int   // Those that are durable.
 	garbageBytes   int64 // An estimate, which each collection corrects.
@@ -89,7 +90,7 @@ type Files struct {
 	totals       Totals
 	openFiles    map[*File]struct{} // Those being opened too.
 	nextNumber   uint64
-	salt         schema.RowSalt
+	mark         schema.RowMark
 	epoch        uint64
 	pinUseCounts map[Pin]int
 
@@ -173,7 +174,7 @@ func (r *Files) addFile() (*File, error) {
 	for r.files[FileID(r.nextNumber)] != nil {
 		r.nextNumber++
 	}
-	file := &File{Number: r.nextNumber, salt: r.salt.Value}
+	file := &File{Number: r.nextNumber, storeID: r.mark.StoreID}
 	r.files[FileID(file.Number)] = file
 	r.nextNumber++
 	return file, nil
@@ -219,27 +220,6 @@ func (r *Files) SkipNumbersBelow(numberLimit uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.nextNumber = max(r.nextNumber, numberLimit)
-}
-
-// LoadSalt takes the salt of the store's metadata. It precedes all reads and writes.
-func (r *Files) LoadSalt(salt schema.RowSalt) {
-	r.salt, r.nextNumber = salt, max(r.nextNumber, salt.FirstFileNumber)
-	for _, file := range r.files {
-		if file.Number >= salt.FirstFileNumber {
-			file.salt = salt.Value
-		}
-	}
-}
-
-// EnsureSalt gives all later files a salt, unless they have one, and returns it. The ordered index must not
-// receive an address in such a file before the salt.
-func (r *Files) EnsureSalt() schema.RowSalt {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.salt.Value == 0 {
-		r.salt = schema.NewRowSalt(r.nextNumber)
-	}
-	return r.salt
 }
 
 // AddGarbage accounts for rows of which only the pages are known. The number of page

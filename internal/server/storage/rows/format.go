@@ -76,8 +76,8 @@ func DecodeAddress(stored []byte) (Address, error) {
 }
 
 // computePageChecksum also covers the page's position, so that a misdirected write or read is detected.
-func computePageChecksum(page []byte, file *File, pageIndex int) uint32 {
-	return crc32.Update(uint32(file.Number)*0x9e3779b1+uint32(pageIndex)+file.salt, frame.ChecksumTable, page[pageRowBytesOffset:PageBytes])
+func computePageChecksum(page []byte, fileNumber uint64, pageIndex int) uint32 {
+	return crc32.Update(uint32(fileNumber)*0x9e3779b1+uint32(pageIndex), frame.ChecksumTable, page[pageRowBytesOffset:PageBytes])
 }
 
 // StoredRow is a row of a file: an entry's key, and its inline Pebble value or an S2 block of that.

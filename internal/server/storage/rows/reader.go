@@ -2,6 +2,7 @@ package rows
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -59,13 +60,17 @@ func (r *Files) ReadPages(ranges []PageRange, visit func(index int, payload Page
 // readPayload leaves the header of the first page at the start of *buffer.
 func (r *Files) readPayload(pages PageRange, buffer *[]byte) (payload PagePayload, err error) {
 	err = r.useReader(pages, func(file *File, offset, length int64) error {
+		if file.isForeign {
+			payload.ChecksumError = frame.NewCorruptionError(r.GetPath(file.Number), 0, errForeignFile)
+			return nil
+		}
 		*buffer = slices.Grow((*buffer)[:0], int(length))[:length]
 		if count, err := file.reader.ReadAt(*buffer, offset); count < len(*buffer) {
 			return fmt.Errorf("read %d bytes at offset %d of %s: %w", length, offset, r.GetPath(file.Number), err)
 		}
 		payload = PagePayload{Data: (*buffer)[pageHeaderBytes:pageHeaderBytes], FirstRow: int(binary.LittleEndian.Uint16((*buffer)[pageFirstRowOffset:]))}
 		for page := range slices.Chunk(*buffer, PageBytes) {
-			if computePageChecksum(page, file, int(offset/PageBytes)) != binary.LittleEndian.Uint32(page[pageChecksumOffset:]) {
+			if computePageChecksum(page, file.Number, int(offset/PageBytes)) != binary.LittleEndian.Uint32(page[pageChecksumOffset:]) {
 				payload.ChecksumError = frame.NewCorruptionError(r.GetPath(file.Number), offset, frame.ErrPageChecksum)
 				break
 			}
@@ -120,8 +125,14 @@ func (r *Files) openReader(file *File) error {
 			continue
 		}
 		r.openFiles[file] = struct{}{}
+		hasMark := r.mark.StoreID != 0
 		r.mutex.Unlock()
 		reader, err := r.disk.Open(r.GetPath(file.Number), vfs.RandomReadsOption)
+		if err == nil && hasMark {
+			if file.isForeign, err = file.checkIsForeign(reader); err != nil {
+				err = errors.Join(fmt.Errorf("read the start of %s: %w", r.GetPath(file.Number), err), reader.Close())
+			}
+		}
 		r.mutex.Lock()
 		if r.readerIdle.Broadcast(); err != nil {
 			delete(r.openFiles, file)

@@ -178,7 +178,7 @@ func (w *pageWriter) appendBytes(data []byte) {
 		data, w.pages, w.offset = data[count:], w.pages[:len(w.pages)+count], w.offset+count
 		if len(w.pages)%PageBytes == 0 {
 			binary.LittleEndian.PutUint32(page[pageRowBytesOffset:], uint32(w.rowBytes))
-			binary.LittleEndian.PutUint32(page[pageChecksumOffset:], computePageChecksum(page, w.file, w.offset/PayloadBytes-1))
+			binary.LittleEndian.PutUint32(page[pageChecksumOffset:], computePageChecksum(page, w.file.Number, w.offset/PayloadBytes-1))
 		}
 	}
 }
@@ -203,6 +203,7 @@ func (w *pageWriter) startFile() error {
 		return err
 	}
 	w.file, w.isListed, w.maxPageCount, w.offset, w.rowBytes = file, false, int(w.files.GetMaxFileBytes()/PageBytes), 0, 0
+	w.appendBytes(file.getPreamble())
 	return nil
 }
 

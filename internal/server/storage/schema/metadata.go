@@ -33,21 +33,21 @@ type Metadata struct {
 	EffectSum           state.EffectSum `json:"effect_sum,omitzero"`
 	// NextRowFileNumber keeps a start from reusing the number of a lost file, which would hide the loss.
 	NextRowFileNumber uint64  `json:"next_row_file_number,omitzero"`
-	RowSalt           RowSalt `json:"row_salt,omitzero"`
+	RowMark           RowMark `json:"row_mark,omitzero"`
 	// HasSkippedSlots is set if the rows are older than AppliedSlot. The store then counts as discarded.
 	HasSkippedSlots bool `json:"has_skipped_slots,omitzero"`
 }
 
-// RowSalt is part of the checksums of the row files from FirstFileNumber on, so that a file of another store fails them.
-// The zero value salts no file.
-type RowSalt struct {
-	Value           uint32 `json:"value"`
+// RowMark states that the row files from FirstFileNumber on begin with StoreID, so that a file of another store is noticed.
+// The zero value marks no file.
+type RowMark struct {
+	StoreID         uint32 `json:"store_id"`
 	FirstFileNumber uint64 `json:"first_file_number"`
 }
 
-// NewRowSalt returns a random salt, which only format version 6 or later may use.
-func NewRowSalt(firstFileNumber uint64) RowSalt {
-	return RowSalt{Value: 1 + rand.Uint32N(math.MaxUint32), FirstFileNumber: firstFileNumber}
+// NewRowMark returns a random mark, which only format version 6 or later may use.
+func NewRowMark(firstFileNumber uint64) RowMark {
+	return RowMark{StoreID: 1 + rand.Uint32N(math.MaxUint32), FirstFileNumber: firstFileNumber}
 }
 
 func ReadMetadata(database *pebble.DB) (Metadata, error) {

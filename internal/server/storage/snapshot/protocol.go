@@ -64,8 +64,8 @@ type Manifest struct {
 	RecordBytes int64 `json:"record_bytes,omitzero"`
 	// IsVerified is set by the receiver while a second peer has confirmed every ingested part.
 	IsVerified bool `json:"is_verified,omitzero"`
-	// RowSalt is set by the receiver, for the row files of its copy.
-	RowSalt schema.RowSalt `json:"row_salt,omitzero"`
+	// RowMark is set by the receiver, for the row files of its copy.
+	RowMark schema.RowMark `json:"row_mark,omitzero"`
 	// Complete is set by the receiver once it holds all of the snapshot.
 	Complete bool `json:"complete,omitzero"`
 }

@@ -65,8 +65,8 @@ type Options struct {
 	// disk.ErrInsufficientSpace. isExhausted states that a write has found no space.
 	CheckSpace func(remainingBytes int64, isExhausted bool) (missingBytes int64, _ error)
 	GetTime    func() time.Time
-	// CreateRowSalt returns the salt of a new copy.
-	CreateRowSalt func() schema.RowSalt
+	// CreateRowMark returns the mark of a new copy.
+	CreateRowMark func() schema.RowMark
 }
 
 // getStreamCount returns the number of streams per source, which is at least 1.
@@ -201,7 +201,7 @@ func (r *Receiver) ReceiveCopy(ctx context.Context, sources []Source, chooseCutS
 	if err != nil {
 		return 0, err
 	}
-	manifest.Complete, manifest.IsVerified, manifest.RowSalt = false, true, r.options.CreateRowSalt()
+	manifest.Complete, manifest.IsVerified, manifest.RowMark = false, true, r.options.CreateRowMark()
 	r.startTransfer(manifest, false)
 	if err = r.copySnapshot(ctx, r.transfer.Load(), sources); err != nil && len(sources) > 1 && !errors.Is(err, ErrDisputed) {
 		// The first source may have failed before any other was ready.

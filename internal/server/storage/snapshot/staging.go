@@ -64,7 +64,7 @@ func (r *Receiver) openStagedStore(transfer *snapshotTransfer) (*stagedStore, er
 		staged.rows, err = rows.Open(r.disk, r.getIncomingPath(disk.RowDirectoryName), rowOptions)
 	}
 	if err == nil {
-		staged.rows.LoadSalt(transfer.manifest.RowSalt)
+		staged.rows.LoadMark(transfer.manifest.RowMark)
 		staged.database, err = pebble.Open(r.getIncomingPath(disk.DatabaseDirectoryName), staged.options)
 	}
 	if err != nil {
@@ -230,7 +230,7 @@ func (t *stagedStore) copyRecords(ctx context.Context, _ int, stream io.ReadWrit
 		return err
 	}
 	stored := response.Metadata
-	stored.NextRowFileNumber, stored.RowSalt = t.rows.GetNextNumber(), t.transfer.manifest.RowSalt
+	stored.NextRowFileNumber, stored.RowMark = t.rows.GetNextNumber(), t.transfer.manifest.RowMark
 	if err := t.receiveRecords(ctx, stream, &stored); err != nil {
 		return err
 	}
