@@ -66,8 +66,10 @@ type Server struct {
 	options Options
 
 	file          *config.Cluster // The cluster file as it was read.
-	topologyMutex sync.Mutex      // Guards file, and serializes applyTopology.
+	topologyMutex sync.Mutex      // Guards file and alternativesInUse, and serializes applyTopology.
 	isStateLoaded atomic.Bool
+	// alternativesInUse holds the conflicts whose node listens only at the alternative address.
+	alternativesInUse []config.AddressConflict
 
 	identity   *identity.Manager
 	driver     *replica.Driver

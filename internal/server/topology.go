@@ -16,6 +16,7 @@ func (s *Server) startFollowingTopology() {
 	applied := store.GetCachedState()
 	s.isStateLoaded.Store(true)
 	s.applyTopology(nil)
+	s.Background.Go(s.resolveAddressConflicts)
 	s.Background.Go(func() {
 		for host.SleepContext(s.Context, host.PollInterval) {
 			if latest := store.GetCachedState(); latest != applied {
@@ -38,6 +39,11 @@ func (s *Server) applyTopology(file *config.Cluster) {
 	if s.isStateLoaded.Load() {
 		state := s.driver.GetClusterStore().GetCachedState()
 		merged = s.file.MergeState(state, s.Self)
+		for _, conflict := range s.file.ListAddressConflicts(state, s.Self) {
+			if slices.Contains(s.alternativesInUse, conflict) {
+				merged.Nodes[conflict.ID] = conflict.Alternative
+			}
+		}
 		s.identity.AddNonces(state) // A new node takes the identity from its first handshake, so that must have its nonce.
 	}
 	if groups := s.listUndescribedGroups(s.file); len(groups) > 0 {

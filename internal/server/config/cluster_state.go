@@ -28,12 +28,44 @@ func (c *Cluster) MergeState(state *clusterv1.State, self topology.NodeID) *Clus
 			n := &merged.Nodes[node]
 			isFormer := slices.ContainsFunc(stored.FormerAddresses, func(former *clusterv1.Node_Addresses) bool { return proto.Equal(former, n.EncodeAddresses()) })
 			if node != self && (n.Name != stored.Name || isFormer) {
-				n.Name, n.PeerAddress, n.ClientAddress, n.HTTPAddress = stored.Name, stored.Addresses.GetPeer(), stored.Addresses.GetClient(), stored.Addresses.GetHttp()
+				n.Name = stored.Name
+				n.setAddresses(stored.Addresses)
 			}
 			n.IsRemoved = group.Phase == clusterv1.Group_REMOVED && id != ownGroup
 		}
 	}
 	return &merged
+}
+
+// AddressConflict is a node to which the cluster file and the cluster state give different peer addresses.
+type AddressConflict struct {
+	ID topology.NodeID
+	// Preferred is that of MergeState.
+	Preferred, Alternative Node
+}
+
+// ListAddressConflicts returns the conflicts of the nodes other than self. Neither c nor state shows which address is the later:
+// a node may return to a former one, and state may never have had the one that it has replaced.
+func (c *Cluster) ListAddressConflicts(state *clusterv1.State, self topology.NodeID) (conflicts []AddressConflict) {
+	merged, layout := c.MergeState(state, self), c.GetLayout()
+	for id, group := range state.Groups {
+		for region, stored := range group.Nodes {
+			node := layout.GetNode(region, id)
+			if node == self || int(node) >= len(c.Nodes) || merged.Nodes[node].IsRemoved || c.Nodes[node].Name != stored.Name || c.Nodes[node].PeerAddress == stored.Addresses.GetPeer() {
+				continue
+			}
+			conflict := AddressConflict{ID: node, Preferred: merged.Nodes[node], Alternative: c.Nodes[node]}
+			if conflict.Preferred == conflict.Alternative {
+				conflict.Alternative.setAddresses(stored.Addresses)
+			}
+			conflicts = append(conflicts, conflict)
+		}
+	}
+	return conflicts
+}
+
+func (n *Node) setAddresses(addresses *clusterv1.Node_Addresses) {
+	n.PeerAddress, n.ClientAddress, n.HTTPAddress = addresses.GetPeer(), addresses.GetClient(), addresses.GetHttp()
 }
 
 // newAbsentNodes returns the Nodes of a cluster file that omits each of groupCount groups.
