@@ -117,7 +117,8 @@ func (p *Program) IsTransfer() bool { return p.Mirroring != nil && p.Mirroring.T
 // IsMirrorOf reports whether the program's group is the mirror of its local partition with hash. It requires Mirroring.
 func (p *Program) IsMirrorOf(hash uint64) bool {
 	if p.IsTransfer() {
-		return p.Participant > 0
+		source, _ := p.GetTransferGroups()
+		return p.Groups[p.Participant] != source
 	}
 	return slices.ContainsFunc(p.Mirroring.Partitions, func(partition MirroredPartition) bool {
 		return partition.Hash == hash && int(partition.Mirror) == p.Participant

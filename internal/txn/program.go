@@ -392,6 +392,8 @@ func (p *Program) GetHomeKey() string {
 	switch {
 	case isScan && len(p.Scans) > 0:
 		return p.Scans[0].Prefix
+	case p.IsOneWayCopy() && p.Participant == 0: // It has the mirrored keys, which follow those of the source.
+		return p.Keys[len(p.Keys)-len(p.Mirroring.sources)].Key
 	case len(p.Keys) > 0:
 		return p.Keys[0].Key
 	}

@@ -30,6 +30,9 @@ type Transfer struct {
 	Kind                TransferKind
 	Source, Destination int
 	Keys                []string // Distinct.
+	// IsOneWay makes Destination the home group of a copy. Source then has no effect, and resolves the attempt without a
+	// report, so a failure of Destination blocks none of its partitions. It requires the active version 6.
+	IsOneWay bool
 }
 
 // AppendResultKey appends the key under which the partition with the hash homePartition stores the result of id.
@@ -54,13 +57,30 @@ func getPartition(key string, isResult bool) uint64 {
 // addTransfer completes the plan of a Transfer, whose groups depend on no placement.
 func (p *Plan) addTransfer() {
 	transfer, need := p.Transfer, NeedVersion
-	if p.Groups = append(p.Groups, transfer.Source); transfer.Kind != DropRows {
-		p.Groups, need = append(p.Groups, transfer.Destination), NeedValue
-	}
-	for index, key := range transfer.Keys {
-		p.Keys = append(p.Keys, KeyUse{Key: key, Partition: getPartition(key, transfer.Kind == CopyResults), Need: need})
-		if p.Size += len(key); transfer.Kind != DropRows {
-			p.mirroredKeys = append(p.mirroredKeys, mirroredKey{source: index, participant: 1})
+	if transfer.Kind != DropRows {
+		if need = NeedValue; transfer.IsOneWay {
+			p.addGroup(transfer.Destination)
 		}
 	}
+	source := p.addGroup(transfer.Source)
+	for index, key := range transfer.Keys {
+		p.Keys = append(p.Keys, KeyUse{Key: key, Partition: getPartition(key, transfer.Kind == CopyResults), Participant: source, Need: need})
+		if p.Size += len(key); transfer.Kind != DropRows {
+			p.mirroredKeys = append(p.mirroredKeys, mirroredKey{source: index, participant: p.addGroup(transfer.Destination)})
+		}
+	}
+}
+
+// IsOneWayCopy reports whether the program is that of a Transfer with IsOneWay, in either group.
+func (p *Program) IsOneWayCopy() bool {
+	return p.IsTransfer() && len(p.Mirroring.sources) > 0 && p.Keys[0].Participant > 0
+}
+
+// GetTransferGroups returns the groups of the program of a Transfer. Those of a drop are equal.
+func (p *Program) GetTransferGroups() (source, destination uint16) {
+	first, last := p.Groups[0], p.Groups[len(p.Groups)-1]
+	if p.IsOneWayCopy() {
+		return last, first
+	}
+	return first, last
 }

@@ -27,16 +27,22 @@ type shardSchedule struct {
 	clusterState *cluster.State
 	schedule     *cluster.Schedule
 	nextRepairAt time.Duration
+	// isReleasing is set while the state has a move, and group 0 has failed. releasedSources are known to have left that move.
+	isReleasing     bool
+	releasedSources []int
 }
 
 // getPlacement returns the placement in slot, or nil if the view has no cluster state.
 func (c *Coordinator) getPlacement(slot state.Slot) *topology.Placement {
 	s, latest := &c.shards, c.context.View.ClusterState
-	if latest != s.clusterState {
-		if !proto.Equal(latest.GetShardMap(), s.clusterState.GetShardMap()) {
-			s.schedule = cluster.NewSchedule(latest)
-		}
-		s.clusterState = latest
+	isReleasing := latest.GetShardMap().GetMove() != nil && latest.GetActiveVersion() >= wire.Version6 && c.admission.outage.hasGroupFailed(0)
+	hasNewMap := latest != s.clusterState && !proto.Equal(latest.GetShardMap(), s.clusterState.GetShardMap())
+	if s.clusterState = latest; hasNewMap {
+		s.releasedSources = nil
+	}
+	if hasNewMap || isReleasing != s.isReleasing {
+		s.isReleasing = isReleasing
+		s.schedule = c.newSchedule()
 	}
 	if s.schedule == nil {
 		return nil
@@ -98,7 +104,7 @@ func (c *Coordinator) handleWrongOwner(pending *call, ref wire.Ref) (isFinished 
 		s.nextRepairAt = c.context.Now + minRepairInterval
 		for _, group := range cluster.ListMoveGroups(move) {
 			if slices.Contains(pending.plan.Groups, group) {
-				c.submitOwnCall(txn.Call{Token: ownToken{}, Request: new(cluster.NewOwnershipRequest(s.clusterState, group))}, uint64(group), ref.ID)
+				c.repairOwnership(group, ref.ID)
 			}
 		}
 	}

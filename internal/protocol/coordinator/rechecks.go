@@ -38,8 +38,11 @@ type recheck struct {
 	dueAt, expiresAt time.Duration
 }
 
-// ownToken is the token of a call that the coordinator has itself submitted. recheck may be nil.
-type ownToken struct{ recheck *recheck }
+// ownToken is the token of a call that the coordinator has itself submitted. Its fields may be nil.
+type ownToken struct {
+	recheck      *recheck
+	releaseCheck *releaseCheck
+}
 
 // queueRecheck follows a mismatch of the read with the encoded request.
 func (c *Coordinator) queueRecheck(cause wire.Ref, request []byte, restoreEpoch uint64) {
@@ -71,7 +74,7 @@ func (c *Coordinator) startRecheck() {
 	}
 	next.dueAt, r.nextStartAt = protocol.Never, now+minRecheckInterval
 	c.context.WakeAt(r.nextStartAt)
-	c.submitOwnCall(txn.Call{Token: ownToken{next}, Request: request, RestoreEpoch: next.restoreEpoch}, uint64(next.cause.Slot), next.cause.ID)
+	c.submitOwnCall(txn.Call{Token: ownToken{recheck: next}, Request: request, RestoreEpoch: next.restoreEpoch}, uint64(next.cause.Slot), next.cause.ID)
 }
 
 // finishRecheck follows the reply to a call of finished, whose error may be nil.
@@ -108,6 +111,9 @@ func (c *Coordinator) takeOwnAnswers() {
 		}
 		if own.recheck != nil {
 			c.finishRecheck(own.recheck, reply.Err)
+		}
+		if own.releaseCheck != nil {
+			c.finishReleaseCheck(own.releaseCheck, &reply)
 		}
 		return isOwn
 	})

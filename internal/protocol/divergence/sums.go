@@ -25,6 +25,9 @@ func SumExecuted(slot state.Slot, effects *wire.RecordEntry, program *txn.Progra
 		}
 		isExcluded = isExcluded || string(reports[participant]) == string(txn.ExcludedReport)
 	}
+	if program.IsOneWayCopy() { // Its source uses no report, and counts as excluded, so the destination balances the region's sums.
+		sums.SentReports = sums.UsedReports
+	}
 	if isExcluded { // A participant lacks the attempt, and so uses no report. No report has an effect either.
 		sums = wire.DigestSums{}
 	}

@@ -74,7 +74,7 @@ func (e *Executor) deferTask(t *task) {
 		entry = &wire.RecordEntry{ID: t.ID, VersionIndex: t.getVersionIndex(), Program: t.body}
 		// Reports from a record of format 1 may exist nowhere else.
 		for participant, report := range t.reports {
-			if report != nil && participant != t.program.Participant && len(report) < largeReadBytes {
+			if report != nil && participant != t.program.Participant && len(report) < largeReadBytes && !t.isOneWaySource() {
 				entry.Reports = append(entry.Reports, wire.GroupReport{Group: int(t.program.Groups[participant]), Data: report})
 			}
 		}

@@ -1,6 +1,10 @@
 package execution
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/forestamp/forestamp/internal/txn"
+)
 
 // linkRole is what a task does in one partition. Every link orders the task's effects, but only an ownerLink orders reports.
 // A move thus adds no network hop in series to the chain of a hot partition. journal/bugs/moving_hot_chain.md has the figures.
@@ -20,8 +24,14 @@ const (
 // isCopy reports whether t is a transfer between two groups.
 func (t *task) isCopy() bool { return t.program.IsTransfer() && len(t.program.Groups) > 1 }
 
+// isOneWaySource reports whether t only supplies the values of a copy. Its record keeps that report for the destination.
+func (t *task) isOneWaySource() bool { return t.program.Participant > 0 && t.program.IsOneWayCopy() }
+
 // setLinkRoles follows the creation of the keys and links of a task whose program has Mirroring.
 func (t *task) setLinkRoles() {
+	if t.isOneWaySource() { // It has no effect with any report of the destination, so it awaits none.
+		t.reports[0], t.missingCount = txn.ExcludedReport, 0
+	}
 	for i := range t.links {
 		if link := &t.links[i]; t.program.IsMirrorOf(link.hash) {
 			link.role = mirrorLink

@@ -56,7 +56,8 @@ func hasRoles(program *txn.Program, placement *topology.Placement) bool {
 }
 
 func mayTransfer(program *txn.Program, placement *topology.Placement) bool {
-	source, destination := int16(program.Groups[0]), int16(program.Groups[len(program.Groups)-1])
+	sourceGroup, destinationGroup := program.GetTransferGroups()
+	source, destination := int16(sourceGroup), int16(destinationGroup)
 	for i := range program.Keys {
 		key := &program.Keys[i]
 		if !program.IsLocal(i) {

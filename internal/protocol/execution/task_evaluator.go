@@ -20,7 +20,7 @@ type outcome struct {
 	result       []byte // In the home group only.
 	writtenBytes int
 	verdict      txn.Verdict
-	// isKnown is set once the task is evaluated. It has no verdict if it is a read whose result is not needed here.
+	// isKnown is set once the task is evaluated. It has no verdict if it has no effect, and its result is not needed here.
 	isKnown, hasVerdict, writesSystemRow bool
 }
 
@@ -81,7 +81,7 @@ func (v *taskEvaluator) setOwnReport(t *task) {
 // return more than maxOutputBytes, it changes nothing and the outcome is not known.
 func (v *taskEvaluator) evaluateTask(t *task, maxOutputBytes int) outcome {
 	program := &t.program
-	if program.ReadOnly && (program.Participant != 0 || t.omitsValues) {
+	if program.ReadOnly && (program.Participant != 0 || t.omitsValues) || t.isOneWaySource() {
 		return outcome{isKnown: true}
 	}
 	verdict, isWithinLimit := v.evaluation.RunWithinLimit(program, t.reports, v.listKeyStates(t), maxOutputBytes)

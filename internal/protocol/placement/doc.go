@@ -17,7 +17,8 @@
 //     source's versions. Its report does not wait for the mirrored partitions; see linkRole in package execution.
 //   - Copy. Two replicas of the source list the shard's keys, once they have resolved all attempts without a mirror. A transfer is an
 //     attempt of both groups that sets up to 256 of those keys in the destination to their state in the source. It is ordered with the
-//     users' attempts, so it needs no snapshot. Its values travel as a report, within each region.
+//     users' attempts, so it needs no snapshot. Its values travel as a report, within each region. From version 6 the destination is its
+//     home group, and the source waits for no report; see txn.Transfer.IsOneWay.
 //   - Ownership. A group refuses an attempt that gives it another role in a shard than its row does for that slot. The coordinator's map is
 //     only a hint: after a refusal it stamps the call again, and counts wrong_owners. The source commits nothing without its mirror, so the
 //     shard changes owner when the destination stops being one.
@@ -30,8 +31,10 @@
 //   - The mover's node dies: The shards stay available: a coordinator that is refused writes the ownership rows itself. The next mover
 //     repeats the current phase.
 //   - A destination loses its majority, or its disks fill: The moving shards are unavailable until the move is aborted: at once for full
-//     disks, and otherwise when coordinators count the group as blocked. Attempts that were in flight hold their partitions until it returns.
+//     disks, and otherwise when coordinators count the group as blocked. Users' attempts that were in flight hold their partitions until it returns.
+//   - Group 0 loses its majority: No abort can be written, so coordinators release the sources of a move that is still copying; see
+//     cluster.NewReleaseRequest. Once the sources know that the copy has ended, the destinations may own the shards, and stay needed.
 //   - A move makes no progress for 8 s: It is aborted.
-//   - Moves are aborted or announced late repeatedly: Both delays double, up to eight times their length.
+//   - Moves are aborted or announced late repeatedly: Both delays double, up to eight times their length. The abort of unavailable shards has no lead.
 //   - A backup's cut falls between two groups' changes of their rows: The command takes another cut.
 package placement

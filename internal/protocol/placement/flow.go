@@ -18,7 +18,7 @@ const (
 	// maxKeysPerSecond bounds the CPU time that the transfers take in a group. Delays show a lack of that only when calls are late already.
 	// The bound is degradedKeysPerSecond while a replica of either group is not healthy, because its substitutes then need more.
 	maxKeysPerSecond, degradedKeysPerSecond = 64_000, 16_000
-	// maxRunningCost bounds the values that a replica holds if the other group of the transfers fails.
+	// maxRunningCost bounds the values that a replica holds or records if the other group of the transfers fails.
 	maxRunningCost = 64 << 20
 	// maxBurstTime is how much unused time a flow may make up for.
 	maxBurstTime = 10 * time.Millisecond
@@ -69,13 +69,13 @@ func (m *Mover) hasRoom(flows []*flow) bool {
 	return hasRoom
 }
 
-// chargeTransfer charges a transfer of byteCount to its flows, and returns its cost.
-func (m *Mover) chargeTransfer(flows []*flow, transfer *txn.Transfer, byteCount int) int {
+// chargeTransfer charges byteCount to the rates of the flows of a transfer, and returns its running cost, which follows from estimatedBytes.
+func (m *Mover) chargeTransfer(flows []*flow, transfer *txn.Transfer, estimatedBytes, byteCount int) int {
 	keyCount := len(transfer.Keys)
 	if transfer.Kind == txn.DropRows { // It loads the values, but neither sends nor writes them.
-		byteCount, keyCount = byteCount/4, (keyCount+1)/2
+		estimatedBytes, byteCount, keyCount = estimatedBytes/4, byteCount/4, (keyCount+1)/2
 	}
-	cost, load := byteCount+keyCostBytes*keyCount, m.measureLoad(transfer)
+	cost, runningCost, load := byteCount+keyCostBytes*keyCount, estimatedBytes+keyCostBytes*keyCount, m.measureLoad(transfer)
 	boundSeconds, faultSeconds := float64(keyCount)/maxKeysPerSecond, 0.0
 	if load.delay > maxDelay { // The view shows it a round trip before the transfers do.
 		faultSeconds = float64(cost) / minRate
@@ -89,9 +89,9 @@ func (m *Mover) chargeTransfer(flows []*flow, transfer *txn.Transfer, byteCount 
 		minSeconds := max(boundSeconds, faultSeconds)
 		seconds := max(float64(cost)/f.rate, minSeconds)
 		f.nextStartAt, f.isRateBinding = max(f.nextStartAt, m.now-maxBurstTime)+time.Duration(seconds*float64(time.Second)), seconds > minSeconds
-		f.runningCost, f.boundRate = f.runningCost+cost, float64(cost)/boundSeconds
+		f.runningCost, f.boundRate = f.runningCost+runningCost, float64(cost)/boundSeconds
 	}
-	return cost
+	return runningCost
 }
 
 // finishTransfer passes the delay of a transfer to its flows.

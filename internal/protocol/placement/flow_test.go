@@ -25,7 +25,7 @@ func countCopiedKeys(m *Mover, rowBytes int, duration time.Duration) (keyCount i
 	for end := m.now + duration; m.now < end; m.now += 100 * time.Microsecond {
 		transfer := &txn.Transfer{Kind: txn.CopyRows, Destination: 1 + m.random.IntN(m.Layout.GroupCount-1), Keys: keys}
 		if flows := m.listFlows(transfer.Source, transfer.Destination); m.hasRoom(flows) {
-			m.finishTransfer(flows, &Action{Request: &txn.Request{Transfer: transfer}}, m.chargeTransfer(flows, transfer, rowBytes*len(keys)))
+			m.finishTransfer(flows, &Action{Request: &txn.Request{Transfer: transfer}}, m.chargeTransfer(flows, transfer, rowBytes*len(keys), rowBytes*len(keys)))
 			keyCount += len(keys)
 		}
 	}

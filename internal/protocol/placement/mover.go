@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -37,6 +38,8 @@ const (
 	minRereadInterval = time.Second
 	maxLeadFactor     = 8
 )
+
+var errSourceReleased = errors.New("a source has left it while group 0 had no reachable quorum")
 
 // Goal is what a Mover works toward, once it has ended the move that the cluster state already has.
 type Goal struct {
@@ -199,8 +202,11 @@ func (m *Mover) changeShardMap() {
 		if m.isFinished, m.err = len(routes) == 0, err; !m.isFinished && m.mayStartMove(routes) {
 			m.writeShardMap(announcedSlot, func(next *shardMap) { next.Move = &cluster.Move{Routes: routes, MirrorAfterSlot: announcedSlot} })
 		}
-	case move.EndAfterSlot == 0 && m.shouldAbortMove(move):
-		m.writeShardMap(announcedSlot, func(next *shardMap) { next.Move.EndAfterSlot, next.Move.IsAborted = announcedSlot, true })
+	case move.EndAfterSlot == 0 && m.hasUnavailableShards(move): // A lead would only prolong that.
+		endSlot := max(uint64(p.lastSlot), move.MirrorAfterSlot)
+		m.writeShardMap(0, func(next *shardMap) { abortMove(next, endSlot) })
+	case move.EndAfterSlot == 0 && m.shouldAbortMove():
+		m.writeShardMap(announcedSlot, func(next *shardMap) { abortMove(next, announcedSlot) })
 	case !p.isComplete():
 	case move.EndAfterSlot != 0:
 		m.writeShardMap(0, finishMove)
@@ -211,10 +217,17 @@ func (m *Mover) changeShardMap() {
 	}
 }
 
-// shouldAbortMove reports whether move is canceled, or makes its shards unavailable without a prospect of ending.
-func (m *Mover) shouldAbortMove(move *cluster.Move) bool {
-	return m.Goal.IsCanceled || m.findFullDestination(move.Routes) != nil || m.hasBlockedDestination(move.Routes) ||
-		m.now-m.phase.getProgressTime() > m.Tuning.AbortTimeout*m.leadFactor
+// hasUnavailableShards reports, and records, whether move keeps a source from serving its shards.
+func (m *Mover) hasUnavailableShards(move *cluster.Move) bool {
+	if m.phase.isReleased {
+		m.Progress.LastError = errSourceReleased
+	}
+	return m.phase.isReleased || m.findFullDestination(move.Routes) != nil || m.hasBlockedDestination(move.Routes)
+}
+
+// shouldAbortMove reports whether the move is canceled, or has no prospect of ending.
+func (m *Mover) shouldAbortMove() bool {
+	return m.Goal.IsCanceled || m.now-m.phase.getProgressTime() > m.Tuning.AbortTimeout*m.leadFactor
 }
 
 // writeShardMap commits update in a slot after all work of the phase. Unless announcedSlot is 0, that slot must also
@@ -222,8 +235,8 @@ func (m *Mover) shouldAbortMove(move *cluster.Move) bool {
 func (m *Mover) writeShardMap(announcedSlot uint64, update func(*shardMap)) {
 	current := m.state
 	next, request, err := cluster.PrepareUpdate(current, m.version, func(changed *cluster.State) error {
-		update(changed.ShardMap)
 		changed.ShardMap.Revision++
+		update(changed.ShardMap)
 		return nil
 	})
 	if err != nil {

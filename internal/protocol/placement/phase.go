@@ -18,6 +18,7 @@ type phase struct {
 	startSlot, lastSlot state.Slot
 	adoptions           []*adoption
 	scans               []*scan
+	isReleased          bool // A source has left the move. See cluster.NewReleaseRequest.
 }
 
 // retryState is that of work whose actions are repeated until they succeed.
@@ -35,6 +36,8 @@ type adoption struct {
 	// slot is that of an attempt on the group's ownership row that left or found the revision there, or 0.
 	slot      state.Slot
 	isRunning bool
+	// needsCheck is set until a read that follows the adoption has shown that the group is not released.
+	needsCheck bool
 }
 
 func newPhase(m *Mover, current *cluster.State) *phase {
@@ -46,7 +49,10 @@ func newPhase(m *Mover, current *cluster.State) *phase {
 		p.startSlot = state.Slot(move.EndAfterSlot)
 	}
 	for _, group := range cluster.ListMoveGroups(move) {
-		p.adoptions = append(p.adoptions, &adoption{retryState: retryState{progressAt: m.now}, group: group, request: cluster.NewOwnershipRequest(current, group)})
+		p.adoptions = append(p.adoptions, &adoption{
+			retryState: retryState{progressAt: m.now}, group: group, request: cluster.NewOwnershipRequest(current, group),
+			needsCheck: cluster.MayBeReleased(current, group),
+		})
 	}
 	for _, route := range move.Routes {
 		source, destination := int(route.Source), int(route.Destination)
@@ -71,14 +77,15 @@ func (p *phase) isAdoptedByAll() bool {
 }
 
 func (p *phase) isComplete() bool {
-	return p.isAdoptedByAll() && !slices.ContainsFunc(p.scans, func(s *scan) bool { return !s.isComplete() })
+	return p.isAdoptedByAll() && !slices.ContainsFunc(p.adoptions, func(a *adoption) bool { return a.needsCheck }) &&
+		!slices.ContainsFunc(p.scans, func(s *scan) bool { return !s.isComplete() })
 }
 
 // getProgressTime returns the earliest progressAt of the work that can run.
 func (p *phase) getProgressTime() time.Duration {
 	earliest := p.mover.now
 	for _, a := range p.adoptions {
-		if !p.isAdopted(a) {
+		if !p.isAdopted(a) || a.needsCheck {
 			earliest = min(earliest, a.progressAt)
 		}
 	}
@@ -93,6 +100,7 @@ func (p *phase) getProgressTime() time.Duration {
 func (p *phase) startActions() {
 	for _, a := range p.adoptions {
 		p.startAdoption(a)
+		p.startReleaseCheck(a)
 	}
 	if !p.isAdoptedByAll() {
 		return
@@ -127,5 +135,25 @@ func (p *phase) startAdoption(a *adoption) {
 		}
 		a.slot, a.progressAt = state.Slot(action.Reply.Result.Position.GetSlot()), m.now
 		p.lastSlot = max(p.lastSlot, a.slot)
+	})
+}
+
+// startReleaseCheck reads the ownership row of a source, which has at least the revision of the phase. After the copy, no release can follow
+// that. During the copy one can, and the source then refuses its transfers until the AbortTimeout.
+func (p *phase) startReleaseCheck(a *adoption) {
+	m := p.mover
+	if !a.needsCheck || a.isRunning || p.isReleased || !p.isAdopted(a) || m.now < a.retryAt {
+		return
+	}
+	a.isRunning = true
+	m.submitRequest(cluster.NewReadRequest(cluster.NewOwnershipKey(a.group)), m.clusterTime, func(action *Action) {
+		switch a.isRunning = false; {
+		case action.Err != nil:
+			a.retryAt = m.now + retryDelay
+		case cluster.IsReleased(cluster.GetRow(action.Reply.Result).Value, p.state, a.group):
+			p.isReleased = true
+		default:
+			a.needsCheck = false
+		}
 	})
 }

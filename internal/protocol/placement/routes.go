@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/forestamp/forestamp/internal/cluster"
+	"github.com/forestamp/forestamp/internal/protocol"
 	clusterv1 "github.com/forestamp/forestamp/proto/forestamp/cluster/v1"
 )
 
@@ -57,7 +59,7 @@ func (m *Mover) chooseRoutes() (routes []*clusterv1.Route, _ error) {
 // mayStartMove reports whether the groups of routes make progress and have space. Otherwise the move would only block its shards.
 func (m *Mover) mayStartMove(routes []*clusterv1.Route) bool {
 	for _, group := range cluster.ListMoveGroups(&cluster.Move{Routes: routes}) {
-		if group >= len(m.view.Groups) || m.isGroupBlocked(group) {
+		if group >= len(m.view.Groups) || isGroupBlocked(group, m.view, m.clusterTime) {
 			m.Progress.LastError = newBlockedGroupError(group)
 			return false
 		}
@@ -66,24 +68,32 @@ func (m *Mover) mayStartMove(routes []*clusterv1.Route) bool {
 }
 
 // isGroupBlocked reports whether coordinators refuse the calls for group.
-func (m *Mover) isGroupBlocked(group int) bool {
-	return m.clusterTime-m.view.Groups[group].Frontier.GetEndTime() > m.view.GetBlockedLag()
+func isGroupBlocked(group int, view *protocol.View, clusterTime time.Duration) bool {
+	return clusterTime-view.Groups[group].Frontier.GetEndTime() > view.GetBlockedLag()
 }
 
 func newBlockedGroupError(group int) error {
 	return fmt.Errorf("group %d has no reachable quorum or is backlogged", group)
 }
 
-// hasBlockedDestination reports, and records, whether the destination of one of routes is blocked while its source could serve the shards.
-func (m *Mover) hasBlockedDestination(routes []*clusterv1.Route) bool {
+// FindBlockedDestination returns the destination of one of routes that is blocked while its source could serve the shards.
+func FindBlockedDestination(routes []*clusterv1.Route, view *protocol.View, clusterTime time.Duration) (group int, found bool) {
 	for _, route := range routes {
 		source, destination := int(route.Source), int(route.Destination)
-		if max(source, destination) < len(m.view.Groups) && m.isGroupBlocked(destination) && !m.isGroupBlocked(source) {
-			m.Progress.LastError = newBlockedGroupError(destination)
-			return true
+		if max(source, destination) < len(view.Groups) && isGroupBlocked(destination, view, clusterTime) && !isGroupBlocked(source, view, clusterTime) {
+			return destination, true
 		}
 	}
-	return false
+	return 0, false
+}
+
+// hasBlockedDestination reports, and records, the result of FindBlockedDestination.
+func (m *Mover) hasBlockedDestination(routes []*clusterv1.Route) bool {
+	group, found := FindBlockedDestination(routes, m.view, m.clusterTime)
+	if found {
+		m.Progress.LastError = newBlockedGroupError(group)
+	}
+	return found
 }
 
 // findFullDestination returns, and records, an error if a destination of routes refuses writes for lack of disk space.
@@ -95,6 +105,12 @@ func (m *Mover) findFullDestination(routes []*clusterv1.Route) error {
 		}
 	}
 	return nil
+}
+
+// abortMove returns the shards to their sources after endSlot. next has the revision after the current one.
+func abortMove(next *shardMap, endSlot uint64) {
+	next.Move.EndAfterSlot, next.Move.IsAborted = endSlot, true
+	next.Revision += cluster.AbortRevisionStep - 1
 }
 
 // finishMove enters the outcome of the move in the map, and removes the move.

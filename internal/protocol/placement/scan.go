@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/internal/cluster"
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -23,12 +24,14 @@ type scan struct {
 	request             KeyRequest // Of the next page.
 
 	isStarted, isListing, isListed bool
-	// pages holds the keys that await their first transfer, and failed those of transfers to repeat.
+	// pages holds the keys that await a transfer, and failed those of transfers to repeat.
 	// Two pages may overlap, so no transfer spans them.
 	pages, failed [][]ListedKey
 	runningCount  int
 	// expansion is the recent ratio of copied to stored bytes. It is 0 until the first transfer has shown it.
 	expansion float64
+	// creditBytes is what the flows were charged for finished transfers beyond their real size. Later transfers settle it.
+	creditBytes int
 }
 
 func (p *phase) addScan(kind txn.TransferKind, source, destination int, shards []uint32) {
@@ -73,7 +76,7 @@ func (s *scan) startListing() {
 
 // estimateBytes returns the size of a key with its value.
 func (s *scan) estimateBytes(key ListedKey) int {
-	return len(key.Key) + int(float64(key.StoredBytes)*max(s.expansion, 1))
+	return len(key.Key) + max(key.StoredBytes, min(int(float64(key.StoredBytes)*s.expansion), txn.MaxValueBytes))
 }
 
 // takeKeys returns the keys of the next transfer, or none.
@@ -112,11 +115,13 @@ func (s *scan) startTransfer() bool {
 		}
 	}
 	transfer, byteCount := &txn.Transfer{Kind: s.kind, Source: s.source, Destination: s.destination}, 0
+	transfer.IsOneWay = s.kind != txn.DropRows && p.state.ActiveVersion >= wire.Version6
 	for _, key := range keys {
 		transfer.Keys, byteCount = append(transfer.Keys, key.Key), byteCount+s.estimateBytes(key)
 	}
-	cost := m.chargeTransfer(flows, transfer, byteCount)
-	s.runningCount++
+	settledBytes := min(s.creditBytes, byteCount)
+	cost := m.chargeTransfer(flows, transfer, byteCount, byteCount-settledBytes)
+	s.runningCount, s.creditBytes = s.runningCount+1, s.creditBytes-settledBytes
 	m.submitRequest(txn.Request{Transfer: transfer}, createdAt, func(action *Action) {
 		s.runningCount--
 		m.finishTransfer(flows, action, cost)
@@ -125,25 +130,35 @@ func (s *scan) startTransfer() bool {
 			s.failed, s.retryAt = append(s.failed, keys), m.now+retryDelay
 		case !result.IsCommitted(): // The values exceed txn.MaxReadBytes, which one alone cannot.
 			half := len(keys) / 2
-			s.failed, s.expansion, s.progressAt = append(s.failed, keys[:half:half], keys[half:]), 2*s.expansion, m.now
+			s.pages, s.progressAt = slices.Insert(s.pages, 0, keys[:half:half], keys[half:]), m.now
+			s.expansion = max(s.expansion, computeExpansion(keys, txn.MaxReadBytes))
 		default:
 			p.lastSlot, s.progressAt = max(p.lastSlot, state.Slot(result.Position.GetSlot())), m.now
-			s.recordCopy(keys, result.Operations[0].Integer)
+			s.recordCopy(keys, int(result.Operations[0].Integer), byteCount)
 		}
 	})
 	return true
 }
 
-func (s *scan) recordCopy(keys []ListedKey, valueBytes int64) {
+// computeExpansion returns the ratio of valueBytes to the stored size of the values of keys.
+func computeExpansion(keys []ListedKey, valueBytes int) float64 {
+	storedBytes := 1
+	for _, key := range keys {
+		storedBytes += key.StoredBytes
+	}
+	return float64(valueBytes) / float64(storedBytes)
+}
+
+func (s *scan) recordCopy(keys []ListedKey, valueBytes, estimatedBytes int) {
 	if s.kind == txn.DropRows {
 		return
 	}
-	storedBytes, progress := 1, &s.phase.mover.Progress
+	copiedBytes := valueBytes
 	for _, key := range keys {
-		storedBytes, progress.CopiedBytes = storedBytes+key.StoredBytes, progress.CopiedBytes+int64(len(key.Key))
+		copiedBytes += len(key.Key)
 	}
-	s.expansion = max(float64(valueBytes)/float64(storedBytes), s.expansion*7/8, 1)
-	progress.CopiedBytes += valueBytes
+	s.expansion, s.creditBytes = max(computeExpansion(keys, valueBytes), s.expansion*7/8, 1), s.creditBytes+estimatedBytes-copiedBytes
+	s.phase.mover.Progress.CopiedBytes += int64(copiedBytes)
 }
 
 // selectResults returns the results that need a copy, and the creation time of the oldest. One that expires within the lead needs

@@ -15,5 +15,6 @@
 //   - removed: Is needed by no other. A replica supplies "excluded" for its later slots by itself, and takes earlier ones from its peers'
 //     records.
 //
-// Each step is a conditional update of the cluster state, so the lease of the node that performs them only avoids duplicate work.
+// Each step is a conditional update of the cluster state, so the lease of the node that performs them only avoids duplicate work. Another node
+// takes it from a silent holder at once if a move must be aborted.
 package resharding

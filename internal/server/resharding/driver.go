@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/forestamp/forestamp/internal/cluster"
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/placement"
 	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/host"
@@ -44,7 +45,7 @@ func (s *Service) Run() {
 		if kind, _ := cluster.GetNextStep(cached); kind == cluster.StepNone {
 			continue
 		}
-		if lease := cluster.FindLease(cached, admin.TopologyLeaseScope, s.backend.GetClusterTime()); lease == nil || lease.Holder == h.Name {
+		if lease := cluster.FindLease(cached, admin.TopologyLeaseScope, s.backend.GetClusterTime()); lease == nil || lease.Holder == h.Name || s.mayTakeOverLease(cached, lease) {
 			if s.renewLease(h.ReplicaContext) == nil {
 				s.driveChange()
 			}
@@ -52,11 +53,30 @@ func (s *Service) Run() {
 	}
 }
 
+// mayTakeOverLease reports whether the holder of lease is silent while the move of current needs an abort. In any other
+// case the holder may return and continue its copy.
+func (s *Service) mayTakeOverLease(current *cluster.State, lease *cluster.Lease) bool {
+	h, view, move := s.host, s.backend.GetView(), current.ShardMap.Move
+	if view == nil || move == nil || move.EndAfterSlot != 0 {
+		return false
+	}
+	_, isBlocked := placement.FindBlockedDestination(move.Routes, view, s.backend.GetClusterTime())
+	for region := range h.Layout.RegionCount {
+		if node := h.Layout.GetNode(region, 0); h.GetName(node) == lease.Holder {
+			return isBlocked && view.Health[node] == wire.Silent
+		}
+	}
+	return false
+}
+
 func (s *Service) renewLease(ctx context.Context) error {
 	if !s.backend.GetNodeStatus().Ready {
 		return errors.New("the node is not ready")
 	}
 	_, err := s.updateState(ctx, func(next *cluster.State) error {
+		if lease := cluster.FindLease(next, admin.TopologyLeaseScope, s.backend.GetClusterTime()); lease != nil && s.mayTakeOverLease(next, lease) {
+			cluster.ReleaseLease(next, lease.Scope, lease.Holder)
+		}
 		return cluster.AcquireLease(next, admin.TopologyLeaseScope, s.host.Name, s.backend.GetClusterTime(), leaseDuration)
 	})
 	return err
@@ -162,9 +182,9 @@ func (s *Service) moveShards(ctx context.Context, current *cluster.State) error 
 	for _, move := range cluster.PlanMoves(current) {
 		isInvolved[move.Source], isInvolved[move.Destination] = true, true
 	}
-	groups := slices.Sorted(maps.Keys(isInvolved))
+	groups, destinations := slices.Sorted(maps.Keys(isInvolved)), listDestinations(current)
 	checkHealth := func() error {
-		if problem := findHealthProblem(s.backend.GetClusterStatus(), groups); problem != "" {
+		if problem := findHealthProblem(s.backend.GetClusterStatus(), groups, destinations); problem != "" {
 			return errors.New(problem)
 		}
 		return nil

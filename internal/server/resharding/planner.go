@@ -81,7 +81,8 @@ func (p *planner) applyTarget(state *cluster.State) (*adminv1.TopologyPlan, erro
 		change.ShardBytes = totalBytes / uint64(max(change.ShardCount, 1))
 		p.checkSpace(incomingBytes)
 		p.checkOpenFileLimits(state)
-		if problem := findHealthProblem(p.status, cluster.ListGroupsInPhase(state, clusterv1.Group_ACTIVE, clusterv1.Group_DRAINING)); problem != "" {
+		groups := cluster.ListGroupsInPhase(state, clusterv1.Group_ACTIVE, clusterv1.Group_DRAINING)
+		if problem := findHealthProblem(p.status, groups, listDestinations(state)); problem != "" {
 			p.addObstacle("%s", problem)
 		}
 	}
@@ -241,9 +242,18 @@ func (p *planner) checkOpenFileLimits(state *cluster.State) {
 	}
 }
 
+// listDestinations returns the groups that have yet to receive shards in the change of state.
+func listDestinations(state *cluster.State) (destinations []int) {
+	for _, move := range cluster.PlanMoves(state) {
+		destinations = append(destinations, move.Destination)
+	}
+	slices.Sort(destinations)
+	return slices.Compact(destinations)
+}
+
 // findHealthProblem returns why no shard should move among groups, or "". A move must survive the loss of any
-// minority, so it waits only for a majority, for a disk that it would fill, and for a restore.
-func findHealthProblem(status *adminv1.ClusterStatus, groups []int) string {
+// minority, so it waits only for a majority, for a full disk in destinations, and for a restore.
+func findHealthProblem(status *adminv1.ClusterStatus, groups, destinations []int) string {
 	healthyCounts, unreachableCounts := map[int]int{}, map[int]int{}
 	for _, member := range status.Members {
 		switch {
@@ -251,9 +261,9 @@ func findHealthProblem(status *adminv1.ClusterStatus, groups []int) string {
 			unreachableCounts[int(member.Group)]++
 		case admin.IsRestoring(member.Status.GetRestore()):
 			return "a restore is unfinished"
-		case member.Status.GetDiskFull() && slices.Contains(groups, int(member.Group)) && int(member.Group) < len(status.Groups) && status.Groups[member.Group].Phase == clusterv1.Group_ACTIVE:
+		case member.Status.GetDiskFull() && slices.Contains(destinations, int(member.Group)):
 			return fmt.Sprintf("the disk of node %s is full", member.Name)
-		case admin.GetState(member.Status) == admin.StateHealthy:
+		case admin.GetState(member.Status) == admin.StateHealthy, admin.GetState(member.Status) == admin.StateDiskFull && member.Status.Voting:
 			healthyCounts[int(member.Group)]++
 		}
 	}

@@ -97,8 +97,8 @@ func TestHealthProblemNamesTheUnreachableGroupBeforeALaggingOne(t *testing.T) {
 			member.Status = nil
 		}
 	}
-	require.Equal(t, "group 1 has 0 healthy replicas, and needs 2", findHealthProblem(p.status, []int{0, 1}))
-	require.Equal(t, "group 0 has 0 healthy replicas, and needs 2", findHealthProblem(p.status, []int{0}))
+	require.Equal(t, "group 1 has 0 healthy replicas, and needs 2", findHealthProblem(p.status, []int{0, 1}, nil))
+	require.Equal(t, "group 0 has 0 healthy replicas, and needs 2", findHealthProblem(p.status, []int{0}, nil))
 }
 
 func TestPlanWhoseShardMapWouldOutgrowTheStateIsRefused(t *testing.T) {
@@ -138,6 +138,21 @@ func TestStateOverridesOnlyTheAddressesThatItHasReplaced(t *testing.T) {
 	require.Equal(t, "b0:1", file.MergeState(state, 1).Nodes[1].PeerAddress, "a node listens on the addresses of its own file")
 }
 
+func TestBothAddressesOfAMovedNodeAreCandidates(t *testing.T) {
+	moved := newFile(12, 0, 1)
+	moved.Nodes[1].PeerAddress = "moved:1"
+	p, state := newTestPlanner(t, moved, 0)
+	_, err := p.applyTarget(state)
+	require.NoError(t, err)
+	require.Empty(t, moved.ListAddressConflicts(state, 0))
+
+	file := newFile(12, 0, 1)
+	require.Equal(t, []config.AddressConflict{{ID: 1, Preferred: moved.Nodes[1], Alternative: file.Nodes[1]}}, file.ListAddressConflicts(state, 0))
+	require.Empty(t, file.ListAddressConflicts(state, 1))
+	state.Groups[0].Nodes[1].FormerAddresses = nil // As after an `apply` through a node that had the target as its file.
+	require.Equal(t, []config.AddressConflict{{ID: 1, Preferred: file.Nodes[1], Alternative: moved.Nodes[1]}}, file.ListAddressConflicts(state, 0))
+}
+
 func TestPlanChecksTheOpenFileLimitsOnlyIfItAddsGroups(t *testing.T) {
 	const limit = 230
 	_, err := budget.SplitDescriptors(limit, topology.Layout{RegionCount: 3, GroupCount: 2})
@@ -151,5 +166,17 @@ func TestPlanChecksTheOpenFileLimitsOnlyIfItAddsGroups(t *testing.T) {
 		for _, obstacle := range plan.Obstacles {
 			require.Contains(t, obstacle, fmt.Sprintf("node b0: the limit on open files is %d, but storage and 8 peers", limit))
 		}
+	}
+}
+
+func TestOnlyTheFullDiskOfADestinationIsAnObstacle(t *testing.T) {
+	for file, expected := range map[*config.Cluster][]string{newFile(12, 0, 1, 2): nil, newFile(12, 0): {"the disk of node a0 is full"}} {
+		p, state := newTestPlanner(t, file, 900*gib)
+		for _, member := range p.status.Members {
+			member.Status.DiskFull, member.Status.Voting = true, true
+		}
+		plan, err := p.applyTarget(state)
+		require.NoError(t, err)
+		require.Equal(t, expected, plan.Obstacles)
 	}
 }

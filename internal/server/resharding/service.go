@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forestamp/forestamp/internal/cluster"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/placement"
 	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/host"
@@ -31,6 +32,8 @@ type Backend interface {
 	GetClusterTime() time.Duration
 	GetNodeStatus() *adminv1.NodeStatus
 	GetClusterStatus() *adminv1.ClusterStatus
+	// GetView returns the latest view, or nil before the first.
+	GetView() *protocol.View
 	// GetResolvedSlot returns a slot that a majority of every active group has durably resolved.
 	GetResolvedSlot() state.Slot
 	// MoveShards returns once goal is reached and no move is open. It calls onProgress on the caller's goroutine.

@@ -15,8 +15,8 @@ import (
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
-// maxListedBytes is the size of the examined keys at which a page ends.
-const maxListedBytes = 2 << 20
+// A page ends once the examined keys have maxListedBytes, or the values that the index holds for them maxExaminedValueBytes.
+const maxListedBytes, maxExaminedValueBytes = 2 << 20, 32 << 20
 
 // ListKeys answers request from the ordered index, and reads no row. It returns nil while the store
 // has not resolved request.ResolvedSlot. The first listing for that slot flushes the store.
@@ -61,7 +61,7 @@ func (e *engine) listKeys(request *placement.KeyRequest) (*placement.KeyPage, er
 	if err != nil {
 		return nil, err
 	}
-	page, byteCount := new(placement.KeyPage), 0
+	page, byteCount, valueBytes := new(placement.KeyPage), 0, 0
 	for iterator.SeekGE([]byte(request.Start)); iterator.Valid() && page.Next == "" && err == nil; {
 		// The shards are in one section of DataSpace, and in one for each period of ResultSpace.
 		key := iterator.Key()
@@ -70,10 +70,11 @@ func (e *engine) listKeys(request *placement.KeyRequest) (*placement.KeyPage, er
 			iterator.SeekGE(schema.GetPrefixEnd(bytes.Clone(schema.GetSection(key))))
 		case !isListed:
 			iterator.SeekGE(schema.AppendShard(bytes.Clone(schema.GetSection(key)), request.Shards[index]))
-		case len(page.Keys) >= max(request.MaxCount, 1) || byteCount >= maxListedBytes:
+		case len(page.Keys) >= max(request.MaxCount, 1) || byteCount >= maxListedBytes || valueBytes >= maxExaminedValueBytes:
 			page.Next = string(key)
 		default:
-			byteCount, err = byteCount+len(key), listKey(page, request, iterator)
+			value := iterator.LazyValue()
+			byteCount, valueBytes, err = byteCount+len(key), valueBytes+value.Len(), listKey(page, request, iterator)
 			iterator.Next()
 		}
 	}

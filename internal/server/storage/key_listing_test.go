@@ -77,3 +77,25 @@ func TestListingHasTheKeysOfItsShardsOnceTheSlotIsResolved(t *testing.T) {
 		require.ElementsMatch(t, expected[space], listed)
 	}
 }
+
+// A listing that read gigabytes of results would exceed its timeout in every move.
+func TestListingOfLargeResultsEndsItsPageEarly(t *testing.T) {
+	const resultCount = 40
+	opened, err := storage.Open(t.TempDir(), storage.Options{ShardCount: 1, FlushInterval: time.Hour})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, opened.Close()) }()
+	for index := range uint64(resultCount) {
+		id := txn.NewRequestID(time.Unix(1, 0), index, 0)
+		entry := state.Entry{Space: state.ResultSpace, Key: string(txn.AppendResultKey(nil, id, 0)), Value: append(newStoredResult(t, id, 1), make([]byte, 1<<20)...), Version: 1}
+		_, err := opened.Store.Apply(&state.WriteBatch{AppliedSlot: state.Slot(1 + index), Entries: []state.Entry{entry}})
+		require.NoError(t, err)
+	}
+	request := placement.KeyRequest{ResolvedSlot: resultCount, Space: state.ResultSpace, Shards: []int{0}, MaxCount: 1000}
+	first, err := opened.Store.ListKeys(&request)
+	require.NoError(t, err)
+	require.NotEmpty(t, first.Next)
+	request.Start = first.Next
+	second, err := opened.Store.ListKeys(&request)
+	require.NoError(t, err)
+	require.Len(t, append(first.Keys, second.Keys...), resultCount)
+}

@@ -17,7 +17,7 @@ type attemptPart struct {
 	// mirrored holds those of which the group is only the mirror. Its report need not wait for them, because the owner's does.
 	mirrored []uint64
 	// isCopySource marks the part of a transfer that only reads. No client sees it, so no report need wait for it.
-	isCopySource bool
+	isCopySource, isTransfer bool
 	// reportTime is when any node first produced a report of this group, includedTime when that was
 	// another than "excluded", and evaluatedTime when it was "evaluated". Each is never until then.
 	reportTime, includedTime, evaluatedTime time.Duration
@@ -43,7 +43,8 @@ func newAttemptPart(program *txn.Program) *attemptPart {
 			part.mirrored = append(part.mirrored, partition)
 		}
 	}
-	part.isCopySource = program.IsTransfer() && program.Participant == 0
+	part.isTransfer = program.IsTransfer()
+	part.isCopySource = part.isTransfer && len(part.mirrored) == 0
 	return part
 }
 
@@ -116,7 +117,7 @@ func (l *messageLedger) checkCompletionOrder(c *cluster, keys []reportKey) {
 	lastWrites, lastAttempts := map[uint64]completion{}, map[uint64]completion{}
 	for _, key := range keys {
 		home := l.parts[key]
-		if int(home.groups[0]) != key.group || home.isCopySource || home.evaluatedTime == never {
+		if int(home.groups[0]) != key.group || home.isTransfer || home.evaluatedTime == never {
 			continue
 		}
 		completed, conflicting := completion{ref: key.Ref}, lastWrites

@@ -80,6 +80,29 @@ func (m *shardMoves) startMovers() {
 	}
 }
 
+// scheduleReleases stands in for coordinators that take group 0 for failed. Their releases are delayed, so some race with the end of the copy.
+func (f *faultInjector) scheduleReleases() {
+	f.scheduleUnlessStopped(f.drawExponential(time.Second), func() {
+		f.scheduleReleases()
+		h := drawElement(f.scheduler, f.hosts...)
+		if h.process == nil {
+			return
+		}
+		known, source := h.process.view.ClusterState, f.IntN(f.layout.GroupCount)
+		if !clusterstate.MayRelease(known, source) {
+			return
+		}
+		f.scheduleUnlessStopped(f.drawUniform(0, 3*time.Second), func() {
+			if h.process != nil && h.process.view.Layout.GroupCount > source {
+				f.countEvent("release")
+				sent := f.newRequest(clusterstate.NewReleaseRequest(known, source), h)
+				f.moves.internalIDs[sent.ID] = true
+				h.process.submitCall(&call{request: sent, timeout: moverActionTimeout, onReply: func() {}})
+			}
+		})
+	})
+}
+
 // withholdShardMap replaces the cluster state in a view for a coordinator that is to plan by an outdated map.
 func (m *shardMoves) withholdShardMap(p *process, output *protocol.Envelope) {
 	if view, isView := output.Body.(*protocol.View); isView && m != nil && output.To == protocol.RoleCoordinator && m.staleViews[p] != nil {

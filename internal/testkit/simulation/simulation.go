@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/node"
 )
 
@@ -57,7 +58,9 @@ func Run(seed uint64, options Options) Report {
 		if c.profile.ChangesTopology {
 			c.topology = newTopologyChanges(c)
 		}
-		c.initializeCluster()
+		if c.initializeCluster(); c.profile.MovesShards && seed%3 != 0 {
+			c.activateMaxVersion()
+		}
 		if c.profile.OutageDuration > 0 {
 			c.runOutagePhase()
 		}
@@ -150,6 +153,9 @@ func (c *cluster) runFaultPhase() {
 		defer func() { c.topology.isOperatorStopped = true }()
 	} else if c.moves != nil {
 		c.moves.startMovers()
+	}
+	if c.moves != nil && c.hosts[0].disk.clusterState.GetActiveVersion() >= wire.Version6 {
+		injector.scheduleReleases()
 	}
 	c.runClients(c.now + c.profile.FaultDuration)
 	c.runFor(c.profile.FaultDuration)

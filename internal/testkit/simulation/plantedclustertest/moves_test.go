@@ -43,3 +43,13 @@ func TestScriptDetectsAReadAtTheSourceAfterTheCopy(t *testing.T) {
 		Package: "./internal/testkit/simulation", Run: "^TestSourceServesNoReadAfterTheDestinationHasTakenOver$", ExpectedFailure: "stale read",
 	})
 }
+
+func TestScriptDetectsATakeoverFromAReleasedSource(t *testing.T) {
+	if testing.Short() {
+		t.Skip("recompiles the simulator")
+	}
+	mutation.RequireDetection(t, mutation.Mutation{
+		Edits:   mutation.NewProtocolEdits("placement/phase.go", "needsCheck: cluster.MayBeReleased(current, group)", "needsCheck: false"),
+		Package: "./internal/testkit/simulation", Run: "^TestDestinationDoesNotTakeOverFromAReleasedSource$", ExpectedFailure: "lost write",
+	})
+}
