@@ -19,6 +19,7 @@ each source's row, and hands the shards over only if none is released. Otherwise
 **What failed.** At first only the mover looked for releases. Seeds whose mover had died then made no progress, because coordinators kept planning with the mirror.
 
 **Related delays.** An abort was announced with the lead, which doubles up to 9.6 s after repeated aborts. One of unavailable shards now applies at once. If the node that carried out the change failed together with
-the destination, the abort waited for its lease of 9 s. Another node now takes that over.
+the destination, the abort waited for its lease of 9 s. Another node now takes that over: with real processes, a write committed after 2.0 s instead of 7.7 s, in one run each.
 
 **Tests.** `simulation.TestFailureOfADestinationDuringTheCopyBlocksNoIdleKey/group0` and `TestDestinationDoesNotTakeOverFromAReleasedSource`, whose planted bug omits the mover's read. The seeds with moves send delayed releases at random.
+`resharding.TestLeaseIsTakenOverOnlyFromASilentHolderWhoseMoveNeedsAnAbort` covers the lease.
