@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forestamp/forestamp/internal/server/admin"
+	"github.com/forestamp/forestamp/internal/tools/backup"
 )
 
 func newChecksumCommand() *cobra.Command {
@@ -34,7 +35,12 @@ one slot. The exit code is 0 only if the replicas are equal.`,
 		if err != nil {
 			return err
 		}
-		client, err := connect.dialMembers(cluster.ClusterId, cluster.Members)
+		current := backup.Cluster{Status: cluster}
+		if current.TLS, err = connect.loadTLSConfig(); err != nil {
+			return err
+		}
+		refreshErr := current.RefreshStatus(ctx) // It is reported last, since the comparison names a node that is down.
+		client, err := connect.dialMembers(cluster.ClusterId, current.Status.Members)
 		if err != nil {
 			return err
 		}
@@ -47,7 +53,7 @@ one slot. The exit code is 0 only if the replicas are equal.`,
 		if err := client.ContinueChecksums(ctx, report, admin.ChecksumOptions{FinishStep: checkpoint.writeFile}); err != nil {
 			return errors.Join(err, report.Compare())
 		}
-		mismatch := errors.Join(report.Compare(), checkpoint.removeFile())
+		mismatch := errors.Join(report.Compare(), checkpoint.removeFile(), refreshErr)
 		if *isJSON {
 			return errors.Join(mismatch, json.NewEncoder(command.OutOrStdout()).Encode(report))
 		}

@@ -42,7 +42,7 @@ type Options struct {
 func (c Cluster) Create(ctx context.Context, directory string, options Options) (*Manifest, error) {
 	options.Lease, options.Log = cmp.Or(options.Lease, DefaultLease), cmp.Or(options.Log, io.Discard)
 	options.StallTimeout = cmp.Or(options.StallTimeout, retryTimeout)
-	c.staleStatusErr = c.refreshStatus(ctx) // The active groups can be copied without it, even if group 0 is down.
+	c.staleStatusErr = c.RefreshStatus(ctx) // The active groups can be copied without it, even if group 0 is down.
 	groups, err := selectGroups(options.Groups, int(c.Status.GroupCount))
 	if err != nil {
 		return nil, err

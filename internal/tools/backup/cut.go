@@ -147,7 +147,7 @@ func (c *Cluster) prepareCut(ctx context.Context, lease time.Duration) (state.Sl
 	incompleteCount := 0
 	// The random delay separates commands that have chosen the same slot.
 	for deadline := time.Now().Add(retryTimeout); ; time.Sleep(rand.N(retryInterval)) {
-		_ = c.refreshStatus(ctx) // With outdated groups, holdNextCut fails.
+		_ = c.RefreshStatus(ctx) // With outdated groups, holdNextCut fails.
 		// A pause between the choice of the slot and the request makes replicas miss the slot, and one holder cannot be verified.
 		minHolderCount, isLast := 1, time.Now().After(deadline)
 		if incompleteCount < maxIncompleteCutCount && !isLast {

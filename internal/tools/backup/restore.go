@@ -38,7 +38,7 @@ type Restore struct {
 // BeginRestore closes an empty cluster to clients, or joins its unfinished restore of
 // manifest. The caller must close the Restore.
 func (c Cluster) BeginRestore(ctx context.Context, manifest *Manifest) (*Restore, error) {
-	_ = c.refreshStatus(ctx) // getStatuses names the nodes that are down, and callCurrentNodes repeats this.
+	_ = c.RefreshStatus(ctx) // getStatuses names the nodes that are down, and callCurrentNodes repeats this.
 	clients, err := admin.DialCluster(c.Status.ClusterId, c.Status.Members, c.TLS)
 	if err != nil {
 		return nil, err
@@ -74,7 +74,7 @@ func (r *Restore) callCurrentNodes(ctx context.Context, call func() error) error
 func (r *Restore) refreshClients(ctx context.Context) (isChanged bool, _ error) {
 	current := r.cluster
 	for deadline := time.Now().Add(retryTimeout); ; {
-		if err := current.refreshStatus(ctx); err == nil {
+		if err := current.RefreshStatus(ctx); err == nil {
 			break
 		} else if time.Now().After(deadline) || !host.SleepContext(ctx, retryInterval) {
 			return false, err

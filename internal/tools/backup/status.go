@@ -13,9 +13,9 @@ import (
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
-// refreshStatus replaces c.Status, which is from one node's cache and may be hours old, with one whose groups are
+// RefreshStatus replaces c.Status, which is from one node's cache and may be hours old, with one whose groups are
 // no older than the call. It asks all replicas of group 0, which is never removed, and takes the first answer.
-func (c *Cluster) refreshStatus(ctx context.Context) error {
+func (c *Cluster) RefreshStatus(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
 	type answer struct {
