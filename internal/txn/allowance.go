@@ -1,14 +1,26 @@
 package txn
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
-
-	"github.com/forestamp/forestamp/internal/codec"
 )
 
 // A request of a few bytes can read, rewrite and return megabytes. Each attempt therefore has a read
 // allowance, which its coordinator accounts for. A group in which it would read more reports it as
 // excluded, together with the bytes that it needs.
+//
+// MaxReadBytes applies to the sum of all groups, which no group knows before it reports. So the allowances of a
+// request that may exceed it total at most that, until an attempt has measured the sum. A group over its allowance
+// then reports a measurement, which has all but the values. Those suffice to fail with FailureReadTooLarge.
+
+// SumsReads reports whether the plan's groups report measurements if they exceed the allowance.
+func (p *Plan) SumsReads() bool {
+	return p.UsesVersion6 && len(p.Groups) > 1 && p.Transfer == nil && (len(p.Scans) > 0 || len(p.Keys) > MaxReadBytes/MaxValueBytes)
+}
+
+// SumsReads returns the Plan.SumsReads of the program. Its scans then run even if its keys exceed the allowance.
+func (p *Program) SumsReads() bool { return p.sumsReads }
 
 // ExceedsAllowance reports whether the attempt is excluded if it needs readBytes in the program's
 // group. One above MaxReadBytes is not, because it fails without its values.
@@ -29,20 +41,50 @@ func NewAllowanceReport(readBytes int) Report {
 // IsOverAllowance reports whether the group has the attempt, but excludes it for its read allowance.
 func (r Report) IsOverAllowance() bool { return r.GetVerdict() == VerdictExcluded && len(r) > 1 }
 
-// GetNeededAllowance returns the bytes that an attempt with VerdictExcluded would have read in all
-// its groups, or 0 if it exceeded its allowance in none.
+// IsMeasurement reports whether the report is over its allowance, and has the versions of its keys.
+func (r Report) IsMeasurement() bool { return r.IsOverAllowance() && len(r.getStates()) > 0 }
+
+// getStates returns the write version, the read bytes and the prior state in an evaluated report or a measurement, and else nothing.
+func (r Report) getStates() []byte {
+	if r.GetVerdict() == VerdictEvaluated {
+		return r[1:]
+	}
+	if !r.IsOverAllowance() {
+		return nil
+	}
+	_, length := binary.Uvarint(r[1:])
+	return r[1+length:]
+}
+
+// GetReadBytes returns what an evaluated report or a measurement counts toward MaxReadBytes, and else 0.
+func (r Report) GetReadBytes() int {
+	states := r.getStates()
+	_, versionBytes := binary.Uvarint(states)
+	readBytes, _ := binary.Uvarint(states[versionBytes:])
+	return int(readBytes)
+}
+
+func sumReadBytes(reports []Report) (byteCount int) {
+	for _, report := range reports {
+		byteCount += report.GetReadBytes()
+	}
+	return byteCount
+}
+
+// GetNeededAllowance returns the bytes that an attempt with VerdictExcluded would have read in all its groups.
+// It returns 0 if the attempt exceeded its allowance in none, or if a group that lacks it leaves its measurements incomplete.
 func GetNeededAllowance(reports []Report) int {
 	totalBytes, isOverAllowance := 0, false
 	for _, report := range reports {
-		switch decoder := codec.NewDecoder(report[1:]); {
-		case report.IsOverAllowance():
-			totalBytes, isOverAllowance = totalBytes+int(decoder.ReadUvarint()), true
-		case report.GetVerdict() == VerdictEvaluated:
-			decoder.ReadUvarint() // The write version.
-			totalBytes += int(decoder.ReadUvarint())
+		if report.IsOverAllowance() {
+			neededBytes, _ := binary.Uvarint(report[1:])
+			totalBytes, isOverAllowance = totalBytes+int(neededBytes), true
+		} else {
+			totalBytes += report.GetReadBytes()
 		}
 	}
-	if !isOverAllowance {
+	isMissing := func(report Report) bool { return bytes.Equal(report, ExcludedReport) }
+	if !isOverAllowance || slices.ContainsFunc(reports, Report.IsMeasurement) && slices.ContainsFunc(reports, isMissing) {
 		return 0
 	}
 	return totalBytes

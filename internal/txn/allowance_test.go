@@ -1,6 +1,7 @@
 package txn_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -48,4 +49,44 @@ func TestConditionsParseALongIntegerOnce(t *testing.T) {
 		return time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
 	}
 	require.Less(t, measureCPUTime(txn.MaxConditionCount), 50*measureCPUTime(1))
+}
+
+func TestMeasurementsFailARequestOnlyIfTheirSumExceedsTheLimit(t *testing.T) {
+	const valueBytes = txn.MaxReadBytes / 16
+	for _, test := range []struct {
+		keyCount, expectedBytes int
+		lastReport              txn.Report
+		expected                txn.Verdict
+	}{
+		{17, 0, nil, txn.VerdictEvaluated},
+		{16, txn.MaxReadBytes, nil, txn.VerdictExcluded},
+		{16, 0, txn.ExcludedReport, txn.VerdictExcluded},
+		{30, 0, txn.ExcludedReport, txn.VerdictExcluded},
+		{30, 0, txn.Report{byte(txn.VerdictFrozen)}, txn.VerdictFrozen},
+		{30, 0, txn.Report{byte(txn.VerdictDuplicate)}, txn.VerdictDuplicate},
+	} {
+		request, before := txn.Request{}, values{}
+		for index := range test.keyCount {
+			key := fmt.Sprintf("%s%d", protocoltest.FindGroupKey(layout, index%3), index)
+			request.Operations, before[key] = append(request.Operations, newAdd(key, 1)), "1 "+strings.Repeat("x", valueBytes-2)
+		}
+		a := buildReports(t, request, before, txn.ScanResult{})
+		expectedResult, expectedAfter := a.evaluateReports(t)
+		a.plan.UsesVersion6, a.plan.ReadAllowance = true, 5*valueBytes
+		if a.rebuildReports(t); test.lastReport != nil {
+			a.reports[2] = test.lastReport
+		}
+		for participant, program := range a.programs[:2] {
+			require.Equal(t, test.expected, new(txn.Evaluation).Run(program, a.reports, a.inputs[participant].Keys), "%+v", test)
+		}
+		if test.expected == txn.VerdictExcluded {
+			require.Equal(t, test.expectedBytes, txn.GetNeededAllowance(a.reports), "%+v", test)
+		}
+		if test.expected == txn.VerdictEvaluated {
+			result, after := a.evaluateReports(t)
+			require.Equal(t, txn.FailureReadTooLarge, result.Failure)
+			require.Equal(t, expectedResult, result)
+			require.Equal(t, expectedAfter, after)
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/forestamp/forestamp/internal/codec"
@@ -49,17 +50,39 @@ func (o *Operation) validateDeletion(earlier, later []Operation) error {
 	return nil
 }
 
-// mayDelete reports whether element index of Keys is in the range of the DeletePrefix with the scan use.
-func (p *Plan) mayDelete(use *KeyUse, index int) bool {
-	key := &p.Keys[index]
-	return key.Partition == use.Partition && strings.HasPrefix(key.Key, use.Key) && !slices.Contains(p.appendedKeys, uint16(index))
+// setDeletableKeys sets deletableKeys. The ranges of a valid request's DeletePrefix operations are disjoint, so
+// only the last prefix up to a key can be its own.
+func (p *Plan) setDeletableKeys() {
+	var deletions []int // Indexes of Scans.
+	for index, use := range p.Scans {
+		if !use.IsCount && p.Operations[use.Operation].Kind == DeletePrefix {
+			deletions = append(deletions, index)
+		}
+	}
+	if len(deletions) == 0 {
+		return
+	}
+	slices.SortFunc(deletions, func(a, b int) int { return strings.Compare(p.Scans[a].Key, p.Scans[b].Key) })
+	p.deletableKeys = make([][]int, len(p.Scans))
+	for index := range p.Keys {
+		key := p.Keys[index].Key
+		count := sort.Search(len(deletions), func(i int) bool { return p.Scans[deletions[i]].Key > key })
+		if count == 0 || slices.Contains(p.appendedKeys, uint16(index)) {
+			continue
+		}
+		if scan := deletions[count-1]; strings.HasPrefix(key, p.Scans[scan].Key) {
+			p.deletableKeys[scan] = append(p.deletableKeys[scan], index)
+		}
+	}
 }
 
-// appendDeletionOperands appends the limit of a DeletePrefix, and the named keys in its range, which other groups know only by index.
-func (p *Plan) appendDeletionOperands(buffer []byte, use *KeyUse) []byte {
+// appendDeletionOperands appends the limit of the DeletePrefix with element scan of Scans, and the named keys in its range, which other
+// groups know only by index. Only a put may use them later, so their deletion matters only to the groups that store them or encode the result.
+func (p *Plan) appendDeletionOperands(buffer []byte, scan, participant int) []byte {
 	var named []byte
-	for index := range p.Keys {
-		if p.mayDelete(use, index) {
+	use, isMirror := &p.Scans[scan], func(partition MirroredPartition) bool { return int(partition.Mirror) == participant }
+	if !p.isLarge() || participant == 0 || participant == int(use.Participant) || slices.ContainsFunc(p.mirroredPartitions, isMirror) {
+		for _, index := range p.deletableKeys[scan] {
 			named = codec.AppendBytes(appendCount(named, index), p.Keys[index].Key)
 		}
 	}

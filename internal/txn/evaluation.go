@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -76,9 +75,9 @@ func (e *Evaluation) Run(program *Program, reports []Report, local []KeyState) V
 func (e *Evaluation) RunWithinLimit(program *Program, reports []Report, local []KeyState, maxOutputBytes int) (_ Verdict, isWithinLimit bool) {
 	e.program, e.outputCost, e.maxOutputCost = program, 0, min(program.outputBudget, maxOutputBytes)
 	e.Written, e.Deletions, e.deletedCount = resizeSlice(e.Written, len(program.Keys)), nil, 0
-	verdict := VerdictEvaluated
+	verdict, isTooLarge := VerdictEvaluated, program.sumsReads && sumReadBytes(reports) > MaxReadBytes
 	for _, report := range reports {
-		if verdictPrecedence[report.GetVerdict()] > verdictPrecedence[verdict] {
+		if verdictPrecedence[report.GetVerdict()] > verdictPrecedence[verdict] && (!isTooLarge || !report.IsMeasurement()) {
 			verdict = report.GetVerdict()
 		}
 	}
@@ -111,10 +110,10 @@ func (e *Evaluation) readReports(reports []Report, local []KeyState) int {
 	e.participants = setLength(e.participants, len(reports))
 	for i, report := range reports {
 		reader := &e.participants[i]
-		reader.decoder.StartDecoding(report[1:])
+		reader.decoder.StartDecoding(report.getStates())
 		reader.writeVersion = reader.decoder.ReadUvarint()
 		readBytes := int(reader.decoder.ReadUvarint())
-		reader.hasValues = readBytes <= MaxReadBytes
+		reader.hasValues = readBytes <= MaxReadBytes && report.GetVerdict() == VerdictEvaluated
 		totalBytes += readBytes
 	}
 	e.After, e.priorVersions = setLength(e.After, len(program.Keys)), setLength(e.priorVersions, len(program.Keys))
@@ -213,7 +212,7 @@ func (e *Evaluation) isSatisfied(s *step) bool {
 	case Absent:
 		return state.Version == 0
 	case ValueEquals:
-		return state.Version != 0 && bytes.Equal(state.Value, s.value)
+		return state.Version != 0 && s.matchesValue(state.Value)
 	case VersionEquals:
 		return state.Version == uint64(s.number)
 	}
@@ -251,7 +250,7 @@ func (e *Evaluation) applyOperation(s *step) Failure {
 			e.scans[s.index].code(&e.outputs)
 		}
 	case Put:
-		e.putKey(s.index, s.value)
+		e.putKey(s.index, s.getPutValue())
 	case Delete:
 		e.deleteKey(s.index)
 	case DeletePrefix:

@@ -58,7 +58,7 @@ type LocalReadEvaluator struct {
 }
 
 // EvaluateRead returns the result of a read-only plan at position, and the size of its encoding. reports is parallel
-// to plan.Groups, and each has VerdictEvaluated.
+// to plan.Groups, and each has VerdictEvaluated, or is a measurement in a sum above MaxReadBytes.
 func (v *LocalReadEvaluator) EvaluateRead(plan *Plan, reports []Report, position Position) (*Result, int) {
 	v.encoded = plan.AppendProgram(v.encoded[:0], 0)
 	if err := v.program.Decode(v.encoded); err != nil {

@@ -60,6 +60,8 @@ type Plan struct {
 	IsLookup bool
 	// IsRecheck marks a read that runs as a write, which a frozen group still evaluates. It needs version 6.
 	IsRecheck bool
+	// UsesVersion6 lets the programs have sumFlag and abbreviationFlag, which earlier releases refuse.
+	UsesVersion6 bool
 	// MissingOperand and RestoreEpoch are those of the Call.
 	MissingOperand string
 	RestoreEpoch   uint64
@@ -81,6 +83,10 @@ type Plan struct {
 	appendedKeys []uint16
 	isExtended   bool // See extensionFlag.
 	isHomeScan   bool // The first key is the prefix of Scans[0].
+	// deletableKeys holds, by element of Scans, the indexes of Keys in the range of each DeletePrefix.
+	deletableKeys [][]int
+	// valueDigests is parallel to Conditions, once a program has needed one. See getComparedOperand.
+	valueDigests [][]byte
 
 	// Both are empty unless a shard of the request is moving.
 	mirroredPartitions []MirroredPartition
@@ -140,6 +146,7 @@ func (b *Planner) BuildPlan(p *Plan, request *Request, layout topology.Layout) {
 		p.addTransfer()
 	}
 	p.setMoveNeeds()
+	p.setDeletableKeys()
 	p.measureGets()
 }
 
@@ -214,7 +221,7 @@ func (p *Plan) placeKey(key string, layout topology.Layout) KeyUse {
 // Reset drops the plan's references to its request and keeps its memory.
 func (p *Plan) Reset() {
 	clear(p.Keys)
-	p.Request, p.Scans = Request{}, nil
+	p.Request, p.Scans, p.deletableKeys, p.valueDigests = Request{}, nil, nil, nil
 }
 
 // Evaluate runs a plan whose keys are all in one group on the state in input. The result has no Position.

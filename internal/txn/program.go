@@ -32,6 +32,8 @@ type Program struct {
 	isLookup      bool
 	hasPosition   bool // The stored result holds the attempt's position.
 	isExtended    bool // See extensionFlag.
+	sumsReads     bool // See sumFlag.
+	isAbbreviated bool // See abbreviationFlag.
 	isHomeScan    bool
 	isLocalRead   bool  // See SetLocalRead.
 	commitTimeUs  int64 // See SetPosition.
@@ -108,9 +110,13 @@ const (
 	mirroringFlag = 2 * extensionFlag
 	// recheckFlag is added for Plan.IsRecheck.
 	recheckFlag = 2 * mirroringFlag
+	// sumFlag is added for Plan.SumsReads. A report over the allowance then has the versions and the exact size.
+	sumFlag = 2 * recheckFlag
+	// abbreviationFlag is added if each put and each ValueEquals has the length of its value. See abbreviation.go.
+	abbreviationFlag = 2 * sumFlag
 	// programKindLimit is the next flag. A later release selects every new field or rule by such a
 	// flag, and a replica never votes for a program with one that it does not know.
-	programKindLimit = 2 * recheckFlag
+	programKindLimit = 2 * abbreviationFlag
 )
 
 func (p *Plan) getProgramKind(participant int) int {
@@ -144,6 +150,12 @@ func (p *Plan) AppendProgram(buffer []byte, participant int) []byte {
 	}
 	if p.IsRecheck {
 		flags |= recheckFlag
+	}
+	if p.SumsReads() {
+		flags |= sumFlag
+	}
+	if p.isAbbreviated() {
+		flags |= abbreviationFlag
 	}
 	if p.RestoreEpoch > 0 {
 		buffer = binary.AppendUvarint(appendCount(buffer, kind|flags|restoreEpochFlag), p.RestoreEpoch)
@@ -249,30 +261,32 @@ func (p *Plan) appendSteps(buffer []byte, participant int) []byte {
 		buffer = appendCount(append(buffer, kind|flag), int(p.keyIndexes[i]))
 		switch condition.Kind {
 		case ValueEquals:
-			buffer = codec.AppendBytes(buffer, condition.Value)
+			buffer = p.appendValueOperand(buffer, len(condition.Value), p.getComparedOperand(i))
 		case VersionEquals:
 			buffer = binary.AppendVarint(buffer, int64(condition.Version))
 		case IntegerAtLeast, IntegerAtMost, CommitBefore, CommitNotBefore:
 			buffer = binary.AppendVarint(buffer, condition.Integer)
 		}
 	}
-	indexes := p.keyIndexes[len(p.Conditions):]
+	indexes, putUses := p.keyIndexes[len(p.Conditions):], p.listPutUses(participant)
 	for i := range p.Operations {
 		operation, index := &p.Operations[i], indexes[0]
 		buffer, indexes = appendCount(append(buffer, operationBase+byte(operation.Kind)), int(index)), indexes[1:]
 		switch operation.Kind {
 		case Put:
-			var value []byte
-			if use := &p.Keys[index]; int(use.Participant) == participant || p.getNeed(use).isShared() || p.isMirror(participant, int(index)) {
-				value = operation.Value
+			use := useNone
+			if putUses != nil {
+				use = putUses[i]
+			} else if p.getNeed(&p.Keys[index]).isShared() || p.storesKey(participant, int(index)) {
+				use = useWhole
 			}
-			buffer = codec.AppendBytes(buffer, value)
+			buffer = p.appendPutOperand(buffer, operation.Value, use)
 		case Add:
 			buffer = binary.AppendVarint(buffer, operation.Delta)
 		case Move:
 			buffer, indexes = appendCount(buffer, int(indexes[0])), indexes[1:]
 		case DeletePrefix:
-			buffer = p.appendDeletionOperands(buffer, &p.Scans[index])
+			buffer = p.appendDeletionOperands(buffer, int(index), participant)
 		}
 	}
 	return buffer
@@ -295,6 +309,7 @@ func (p *Program) Decode(data []byte) error {
 		c.ReadUvarint()
 	}
 	kind &^= recheckFlag // Only IsRecheck needs it.
+	p.sumsReads, p.isAbbreviated, kind = kind&sumFlag != 0, kind&abbreviationFlag != 0, kind&^(sumFlag|abbreviationFlag)
 	hasMirroring := kind&mirroringFlag != 0
 	p.Mirroring, kind = nil, kind&^mirroringFlag
 	p.isExtended, kind = kind&extensionFlag != 0, kind&^extensionFlag
@@ -410,9 +425,9 @@ func (p *Program) IsLocal(index int) bool { return int(p.Keys[index].Participant
 // step is one decoded condition or operation. A loop declares it outside, because the copy for each iteration would stall on its stores.
 type step struct {
 	kind          uint8
-	keepsValue    bool // See failedValueFlag.
-	index, target int  // Of Program.Keys, or for a scan of Program.Scans.
-	number        int64
+	keepsValue    bool  // See failedValueFlag.
+	index, target int   // Of Program.Keys, or for a scan of Program.Scans.
+	number        int64 // For a put or ValueEquals, the length of the value that value may abbreviate.
 	value         []byte
 }
 
@@ -434,7 +449,11 @@ func (p *Program) readStep(c *codec.Coder, s *step) {
 	case uint8(Exists), uint8(Absent), operationBase + uint8(Get), operationBase + uint8(Delete):
 	case laterConditionBase + uint8(CommitBeforeValue), laterConditionBase + uint8(CommitNotBeforeValue):
 	case uint8(ValueEquals), operationBase + uint8(Put):
-		s.value = c.ReadBytes()
+		if s.value = c.ReadBytes(); p.isAbbreviated {
+			s.number = int64(c.ReadIndex(MaxRequestBytes + 1))
+		} else {
+			s.number = int64(len(s.value))
+		}
 	case uint8(VersionEquals), uint8(IntegerAtLeast), uint8(IntegerAtMost), operationBase + uint8(Add):
 		s.number = c.ReadVarint()
 	case operationBase + uint8(Move):

@@ -86,10 +86,10 @@ type ReportInput struct {
 	WriteVersion uint64     // The version that this group gives to the attempt's writes.
 	Keys         []KeyState // The local elements of Program.Keys, in order.
 	// OmittedBytes is the size of the needed values that Keys lacks. It must be 0
-	// unless the needed values exceed MaxReadBytes.
+	// unless the needed values exceed MaxReadBytes or the allowance.
 	OmittedBytes int
 	// Scans holds the local elements of Program.Scans, in order. It may end early
-	// once its size exceeds MaxReadBytes, and is ignored if the values exceed the allowance.
+	// once its size exceeds MaxReadBytes, and is ignored if the values exceed the allowance, unless Program.SumsReads.
 	Scans []ScanResult
 	// StoredResult is the record of an earlier attempt, in the home group only.
 	StoredResult []byte
@@ -124,17 +124,20 @@ func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
 			states = states[1:]
 		}
 	}
-	if !program.ExceedsAllowance(AddRepeatedBytes(readBytes, repeatedBytes)) {
+	if program.sumsReads || !program.ExceedsAllowance(AddRepeatedBytes(readBytes, repeatedBytes)) {
 		readBytes += program.MeasureScans(input.Scans)
 	}
+	data, hasValues := append(e.scratch.Data[:0], byte(VerdictEvaluated)), readBytes <= MaxReadBytes
 	if neededBytes := AddRepeatedBytes(readBytes, repeatedBytes); program.ExceedsAllowance(neededBytes) {
-		return NewAllowanceReport(neededBytes)
+		if !program.sumsReads {
+			return NewAllowanceReport(neededBytes)
+		}
+		data, hasValues = append(data[:0], NewAllowanceReport(neededBytes)...), false
 	}
-	hasValues := readBytes <= MaxReadBytes
 	if hasValues && input.OmittedBytes != 0 {
 		panic(fmt.Sprintf("report for request %v lacks %d of %d bytes of values", program.ID, input.OmittedBytes, readBytes))
 	}
-	data := appendCount(codec.AppendLongUvarint(append(e.scratch.Data[:0], byte(VerdictEvaluated)), input.WriteVersion), readBytes)
+	data = appendCount(codec.AppendLongUvarint(data, input.WriteVersion), readBytes)
 	if hasValues && readBytes > maxScratchBytes {
 		data = slices.Grow(data, program.getMaxReportedBytes(input.Keys))
 	}

@@ -51,8 +51,38 @@ func (c *Coordinator) getReadAllowance(pending *call, stampedCount int) int {
 	if pending.plan.ReadOnly { // It stores nothing, so the window of responses suffices.
 		expectedBytes = max(expectedBytes, pending.responseCost*costUnitBytes)
 	}
+	maxBytes := txn.MaxReadBytes
+	if pending.plan.SumsReads() && pending.overAllowanceCount == 0 {
+		maxBytes = divideReadLimit(len(pending.plan.Groups))
+	}
 	// The factor allows for values that have grown since their size was measured.
-	return min(max(share, 2*expectedBytes), txn.MaxReadBytes)
+	return min(max(share, 2*expectedBytes), maxBytes)
+}
+
+// divideReadLimit returns the allowance with which groupCount groups together report no more than a request may read.
+func divideReadLimit(groupCount int) int { return max(txn.MaxReadBytes/groupCount, minReadAllowance) }
+
+// raiseSnapshotAllowance reports whether it has asked again for the parts of a snapshot read that are measurements. It does
+// not if their sum already fails the read. A replica ends its scans at the allowance, so that rises in steps.
+func (c *Coordinator) raiseSnapshotAllowance(r *localRead) bool {
+	readBytes, measurementCount := 0, 0
+	for i := range r.parts {
+		if readBytes += r.parts[i].report.GetReadBytes(); r.parts[i].report.IsMeasurement() {
+			measurementCount++
+		}
+	}
+	if measurementCount == 0 || readBytes > txn.MaxReadBytes {
+		return false
+	}
+	plan := &r.call.plan
+	plan.ReadAllowance, r.waitUntil = min(max(2*plan.ReadAllowance, divideReadLimit(measurementCount)), txn.MaxReadBytes), c.context.Now+maxSnapshotWait
+	for participant := range r.parts {
+		if part := &r.parts[participant]; part.report.IsMeasurement() {
+			*part = readPart{isExact: part.isExact, minSlot: part.minSlot}
+			c.requestPart(r, participant, c.context.GetLocalReplica(plan.Groups[participant]), part.minSlot)
+		}
+	}
+	return true
 }
 
 // awaitReservation takes a call whose latest attempt is excluded out of the windows, until it can

@@ -217,7 +217,8 @@ func (c *Coordinator) submitCall(submitted *txn.Call) {
 	c.planner.BuildPlan(&pending.plan, submitted.Request, c.context.Layout)
 	own, _ := submitted.Token.(ownToken)
 	pending.plan.ReadOnly = pending.plan.ReadOnly && own.recheck == nil
-	pending.plan.IsRecheck = own.recheck != nil && c.context.View.GetActiveVersion() >= wire.Version6
+	pending.plan.UsesVersion6 = c.context.View.GetActiveVersion() >= wire.Version6
+	pending.plan.IsRecheck = own.recheck != nil && pending.plan.UsesVersion6
 	pending.plan.MissingOperand, pending.plan.RestoreEpoch = submitted.MissingOperand, submitted.RestoreEpoch
 	pending.plan.IsLookup = !pending.plan.ReadOnly && own.recheck == nil && c.validateNewWrite(&pending.plan) != nil
 	shape := getOutputShape(&pending.plan)

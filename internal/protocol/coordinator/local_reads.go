@@ -241,7 +241,7 @@ func (c *Coordinator) handleReadAnswer(r *localRead, participant int, from topol
 		return
 	case answer.Last < part.minSlot:
 		return
-	case len(answer.Report) > 0 && answer.Report.GetVerdict() != txn.VerdictEvaluated:
+	case len(answer.Report) > 0 && answer.Report.GetVerdict() != txn.VerdictEvaluated && (r.phase != phaseSnapshot || !answer.Report.IsMeasurement()):
 		c.handleRefusedReport(r, answer.Report)
 		return
 	case isUnchanged:
@@ -277,6 +277,7 @@ func (c *Coordinator) handleRefusedReport(r *localRead, report txn.Report) {
 func (c *Coordinator) advanceLocalRead(r *localRead) {
 	switch first, last := r.findCommonSlots(); {
 	case slices.ContainsFunc(r.parts, func(part readPart) bool { return part.isRequested || part.needsBound }):
+	case r.phase == phaseSnapshot && c.raiseSnapshotAllowance(r):
 	case r.phase != phaseFirst && first <= last:
 		c.answerLocalRead(r, last)
 		return

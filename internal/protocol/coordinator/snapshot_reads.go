@@ -38,7 +38,9 @@ func (c *Coordinator) startSnapshotRead(r *localRead) {
 		r.minSlot = max(r.minSlot, state.GetEndedSlot(r.arrivalTime-plan.Snapshot.MaxStaleness+state.SlotWidth-1))
 	}
 	slotWait := min(max(r.minSlot.GetEndTime()+context.View.GetDecisionDelay()-context.ClusterTime, 0), maxSnapshotWait)
-	c.acknowledgeRead(r, slotWait+snapshotDueIn)
+	if c.acknowledgeRead(r, slotWait+snapshotDueIn); plan.SumsReads() {
+		plan.ReadAllowance = divideReadLimit(len(plan.Groups))
+	}
 	for participant, group := range plan.Groups {
 		c.requestPart(r, participant, context.GetLocalReplica(group), r.minSlot)
 	}

@@ -104,7 +104,11 @@ func (t *task) measureReads(context *protocol.Context) reportReads {
 	if t.omittedBytes = omittedBytes; readBytes > txn.MaxReadBytes { // The report holds no values.
 		readBytes, omittedBytes, repeatedBytes = 0, 0, 0
 	}
-	if neededBytes := txn.AddRepeatedBytes(readBytes, repeatedBytes); t.program.ExceedsAllowance(neededBytes) {
+	switch neededBytes := txn.AddRepeatedBytes(readBytes, repeatedBytes); {
+	case !t.program.ExceedsAllowance(neededBytes):
+	case t.program.SumsReads() && !isDuplicate: // The report is a measurement.
+		readBytes, omittedBytes = 0, 0
+	default:
 		t.neededBytes = int32(neededBytes)
 		return reportReads{}
 	}

@@ -248,7 +248,7 @@ func (m *modelMover) runMovingAttempt(attempt *decidedAttempt, listGroups func(k
 
 // decideMovingAttempt is decideAttempt in a run with a mover.
 func (m *modelMover) decideMovingAttempt(batch *decidedBatch, ref wire.Ref, request *txn.Request) *decidedAttempt {
-	attempt := &decidedAttempt{Ref: ref, batch: batch, plan: protocoltest.NewPlan(m.layout, request), predecessors: map[int][]*decidedAttempt{}}
+	attempt := &decidedAttempt{Ref: ref, batch: batch, plan: m.newPlan(ref, request), predecessors: map[int][]*decidedAttempt{}}
 	listGroups := m.placeAttempt(attempt)
 	attempt.setExcludingGroups()
 	if m.attempts[ref] = attempt; request.Transfer != nil {

@@ -52,7 +52,7 @@ func (e *Executor) handlePull(from topology.NodeID, pull *wire.Pull) {
 		case pull.Results && known.hasResult && e.throttle.maySendAnswer(e.context.Layout.GetRegion(from), len(known.result)):
 			e.outbox.sendResult(&wire.Result{Ref: ref, Verdict: known.verdict, NeededBytes: known.neededBytes, Data: known.result}, false)
 		case !pull.Results && known.report != nil:
-			reports = e.puller.appendPulledReport(from, reports, ref, known.report)
+			reports = e.puller.appendPulledReport(from, reports, ref, known.getReportFor(e.context.Layout.GetGroup(from)))
 		}
 	}
 	e.puller.sendPulledReports(from, reports)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -59,21 +60,26 @@ func (run *randomRun) checkResult(sender *replica, message *wire.Result) {
 	}
 }
 
-// checkReport requires that all copies of a report, derived ones included, are equal,
+// checkReport requires that all copies of a report, derived ones included, are equal where they are evaluated,
 // and that none leaves before its group has decided the attempt, and every participant
 // of every conflicting predecessor has decided that predecessor.
-func (run *randomRun) checkReport(sender *replica, report *wire.Report) {
+func (run *randomRun) checkReport(sender *replica, sent message, report *wire.Report) {
 	attempt, key := run.attempts[report.Ref], reportKey{report.Ref, report.Group}
 	require.True(run.t, attempt.batch.isDecided[report.Group], "the report for %v precedes its decision", attempt.Ref)
 	if run.isSkippedRead(sender, attempt, report.Data.GetVerdict()) {
 		return
 	}
-	if first, found := run.reports[key]; found {
+	isEvaluated := protocol.GetHandler(sent.body) == protocol.RoleExecution && run.layout.GetGroup(sent.to) == attempt.plan.Groups[0]
+	switch first, found := run.reports[key]; {
+	case attempt.plan.ReadOnly && !isEvaluated && attempt.isIncluded(report.Group) && report.Data.GetVerdict() == txn.VerdictExcluded:
+		run.eventCounts["report without values"]++
+	case found:
 		require.Equal(run.t, first, report.Data, "the reports of group %d for attempt %v differ", report.Group, report.Ref)
 		return
+	default:
+		run.reports[key] = report.Data
+		require.Equal(run.t, attempt.isIncluded(report.Group), report.Data.GetVerdict() != txn.VerdictExcluded, "the report for %v contradicts its decision", attempt.Ref)
 	}
-	run.reports[key] = report.Data
-	require.Equal(run.t, attempt.isIncluded(report.Group), report.Data.GetVerdict() != txn.VerdictExcluded, "the report for %v contradicts its decision", attempt.Ref)
 	for _, predecessor := range attempt.predecessors[report.Group] {
 		for _, group := range predecessor.plan.Groups {
 			require.True(run.t, predecessor.batch.isDecided[group], "the report for %v precedes the resolution of %v", attempt.Ref, predecessor.Ref)

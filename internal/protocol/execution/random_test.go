@@ -227,10 +227,10 @@ func (run *randomRun) runStep(r *replica) {
 	for _, result := range messages.listResults() {
 		run.checkResult(r, &result)
 	}
-	for _, report := range messages.listReports() {
-		run.checkReport(r, &report)
-	}
 	for _, m := range messages {
+		for _, report := range (traffic{m}).listReports() {
+			run.checkReport(r, m, &report)
+		}
 		if dependencies, ok := m.body.(*wire.Dependencies); ok && run.layout.GetRegion(m.to) != r.context.Region {
 			run.eventCounts["dependency from another region"]++
 			run.checkOmissions(r, dependencies)

@@ -26,7 +26,8 @@ func (e *Executor) emitReport(t *task) {
 
 func (e *Executor) sendOwnReport(t *task) {
 	report := t.reports[t.program.Participant]
-	t.getAnswer().report = report
+	known := t.getAnswer()
+	known.report, known.isRead, known.homeGroup = report, t.program.ReadOnly, t.program.Groups[0]
 	e.throttle.emittedBytes += len(report)
 	e.accounts.addAnswerSize(t, len(report))
 	e.outbox.broadcastReport(t.Ref, &t.program, report)
@@ -35,9 +36,19 @@ func (e *Executor) sendOwnReport(t *task) {
 func (o *outbox) broadcastReport(ref wire.Ref, program *txn.Program, data txn.Report) {
 	for participant, group := range program.Groups {
 		if participant != program.Participant {
-			o.sendReport(int(group), ref, data)
+			known := answer{report: data, isRead: program.ReadOnly, homeGroup: program.Groups[0]}
+			o.sendReport(int(group), ref, known.getReportFor(int(group)))
 		}
 	}
+}
+
+// getReportFor returns the report that group is sent. Only the home group evaluates a read. The others
+// wait for the reports only to keep the serial order, so they get none with values that are worth omitting.
+func (a *answer) getReportFor(group int) txn.Report {
+	if a.isRead && group != int(a.homeGroup) && len(a.report) >= minThrottledBytes {
+		return txn.ExcludedReport
+	}
+	return a.report
 }
 
 // emitResult records the result of a task of the home group, and sends it if the
@@ -119,7 +130,7 @@ func (e *Executor) handleReports(from topology.NodeID, reports *wire.Reports) {
 }
 
 // handleReport accepts another group's report for a delivered slot, and returns whether it was
-// missing. All copies of it are equal.
+// missing. All copies of it that an evaluation uses are equal.
 func (e *Executor) handleReport(report *wire.Report, route wire.ReportRoute) bool {
 	s, index := e.findAttempt(report.Ref)
 	if s == nil {

@@ -28,6 +28,9 @@ type answer struct {
 	neededBytes int // As in wire.Result.
 	verdict     txn.Verdict
 	hasResult   bool
+	// Both are for getReportFor.
+	isRead    bool
+	homeGroup uint16
 }
 
 // slotState holds the attempts of a delivered slot, or the messages that wait for its delivery.

@@ -282,12 +282,21 @@ func (w *workload) addBatch(decided *decidedSlot, batch *decidedBatch, attempts 
 	batch.hasAllResultRegions, decided.batches, w.batches[batch.Ref] = resultRegions == allRegions, append(decided.batches, batch), batch
 }
 
+// newPlan gives the attempts of some slots the abbreviated programs of a large request.
+func (w *workload) newPlan(ref wire.Ref, request *txn.Request) *txn.Plan {
+	plan := protocoltest.NewPlan(w.layout, request)
+	if plan.UsesVersion6 = ref.Slot%2 == 0; ref.Slot%3 == 0 {
+		plan.Size = txn.MaxRequestBytes
+	}
+	return plan
+}
+
 func (w *workload) decideAttempt(batch *decidedBatch, id wire.AttemptID, request *txn.Request) *decidedAttempt {
 	ref := wire.Ref{Slot: batch.Slot, ID: id}
 	if w.mover != nil {
 		return w.mover.decideMovingAttempt(batch, ref, request)
 	}
-	attempt := &decidedAttempt{Ref: ref, batch: batch, plan: protocoltest.NewPlan(w.layout, request), predecessors: map[int][]*decidedAttempt{}}
+	attempt := &decidedAttempt{Ref: ref, batch: batch, plan: w.newPlan(ref, request), predecessors: map[int][]*decidedAttempt{}}
 	if w.gateRate > 0 {
 		attempt.plan.RestoreEpoch = pickOne[uint64](w.random, 0, minRestoreEpoch, 200)
 	}
