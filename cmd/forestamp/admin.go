@@ -37,6 +37,8 @@ func (f *connectFlags) callAdmin(endpoint string, call func(*admin.Client) error
 	return nil
 }
 
+var errNoEndpointAnswers = errors.New(`check --endpoint and the TLS flags, or start a local cluster with "forestamp dev"`)
+
 // getClusterStatus returns the status from the first endpoint that answers, if possible not one of a removed group.
 func (f *connectFlags) getClusterStatus(ctx context.Context) (cluster *adminv1.ClusterStatus, err error) {
 	var failures []error
@@ -60,7 +62,7 @@ func (f *connectFlags) getClusterStatus(ctx context.Context) (cluster *adminv1.C
 	if removedStatus != nil {
 		return removedStatus, nil
 	}
-	return nil, errors.Join(append(failures, errors.New(`check --endpoint and the TLS flags, or start a local cluster with "forestamp dev"`))...)
+	return nil, errors.Join(append(failures, errNoEndpointAnswers)...)
 }
 
 // checkEndpointClusters returns an error if an endpoint answers from another cluster than clusterID, that of reporter.

@@ -14,7 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forestamp/forestamp/internal/server"
+	"github.com/forestamp/forestamp/internal/server/host"
 	"github.com/forestamp/forestamp/internal/tools/archive"
+	"github.com/forestamp/forestamp/internal/tools/objectstore"
 )
 
 const defaultBaseInterval = 7 * 24 * time.Hour
@@ -39,7 +41,7 @@ func newArchiveRunCommand() *cobra.Command {
 		Long: `Copy every change to a new or existing archive until interrupted, a few seconds behind.
 Take a base backup at the start, at each --base-interval, and after a gap, which arises
 if no archiver runs for longer than the cluster retains its changes. Several archivers
-may share a LOCATION.`,
+may share a LOCATION. While the cluster or S3 is unreachable, the command waits.`,
 		Example: `  forestamp archive run s3://backups/prod --retain 720h --listen-http :7610`,
 		Args:    cobra.ExactArgs(1),
 	}
@@ -53,15 +55,14 @@ may share a LOCATION.`,
 		if options.BaseInterval < 0 || options.Retention < 0 {
 			return fmt.Errorf("--base-interval is %v and --retain is %v, expected 0 or more", options.BaseInterval, options.Retention)
 		}
-		cluster, err := connect.getBackupCluster(command)
-		if err != nil {
+		if _, err := connect.loadTLSConfig(); err != nil {
 			return err
 		}
 		command.SetErr(server.NewLogWriter(command.ErrOrStderr())) // A blocked log must not stop the archive.
 		options.Logger, options.BaseLog = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)), command.ErrOrStderr()
 		options.BaseBytesPerSecond = uint64(*rateMiB) << 20
-		archiver, err := archive.NewArchiver(command.Context(), arguments[0], cluster, options)
-		if err != nil {
+		archiver, err := waitForArchiver(command, connect, arguments[0], options)
+		if archiver == nil {
 			return err
 		}
 		if *httpAddress != "" {
@@ -72,6 +73,29 @@ may share a LOCATION.`,
 		return archiver.Run(command.Context())
 	}
 	return command
+}
+
+// waitForArchiver waits until a node and the storage answer, since after an outage the archiver may start before them.
+// It returns nil and no error if the command is interrupted.
+func waitForArchiver(command *cobra.Command, connect *connectFlags, location string, options archive.Options) (*archive.Archiver, error) {
+	const minDelay, maxDelay = 500 * time.Millisecond, 5 * time.Second
+	for ctx, delay := command.Context(), minDelay; ; delay = min(2*delay, maxDelay) {
+		var archiver *archive.Archiver
+		cluster, err := connect.getBackupCluster(command)
+		if err == nil {
+			err = archive.CheckAccess(ctx, cluster) // Before the archive is created.
+		}
+		if err == nil {
+			archiver, err = archive.NewArchiver(ctx, location, cluster, options)
+		}
+		if ctx.Err() != nil {
+			return nil, nil
+		} else if !errors.Is(err, errNoEndpointAnswers) && !objectstore.IsTransient(err) {
+			return archiver, err
+		}
+		options.Logger.Error("the start will be retried", "error", err)
+		host.SleepContext(ctx, delay)
+	}
 }
 
 // serveArchiveMetrics returns at once. The listener lasts as long as the process.

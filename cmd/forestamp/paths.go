@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -23,6 +24,8 @@ func checkPaths(command *cobra.Command, arguments []string) (err error) {
 			if failure := objectstore.CheckEndpoint(); failure != nil {
 				err = errors.Join(err, fmt.Errorf("%s is the URL %q, expected a local path or a storage endpoint: %w", name, path, failure))
 			}
+		} else if scheme, _, _ := strings.Cut(path, "://"); isLocation && scheme != path && strings.EqualFold(scheme, "s3") {
+			err = errors.Join(err, fmt.Errorf("%s is the URL %q, expected a local path or s3:// in lower case", name, path))
 		} else if failure := config.CheckLocalPath(path); failure != nil {
 			err = errors.Join(err, fmt.Errorf("%s %w", name, failure))
 		}

@@ -52,7 +52,7 @@ type Options struct {
 }
 
 // Archiver copies the changes of a cluster to an archive, and takes and prunes its bases. One goroutine receives, one for
-// each segment compresses it, one writes the segments in order, so that a kill leaves no hole, and one maintains the bases.
+// each segment compresses it, one writes the segments in order, so that a kill leaves no hole, one takes the bases, and one prunes.
 type Archiver struct {
 	*Archive
 	Options
@@ -74,6 +74,33 @@ type Archiver struct {
 type queuedSegment struct {
 	segment
 	file chan []byte // Receives the contents once they are compressed.
+}
+
+// CheckAccess returns an error if the node that has reported the status of cluster refuses the changes to its certificate.
+func CheckAccess(ctx context.Context, cluster backup.Cluster) error {
+	index := slices.IndexFunc(cluster.Status.Members, func(member *adminv1.Member) bool { return member.Name == cluster.Status.Reporter })
+	if index < 0 || cluster.TLS == nil {
+		return nil
+	}
+	client, err := admin.DialMember(cluster.Status.ClusterId, cluster.Status.Members[index], cluster.TLS)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, minSilenceTimeout)
+	defer cancel()
+	stream, err := client.ReadChanges(ctx, &adminv1.ReadChangesRequest{})
+	if err == nil {
+		_, err = stream.Recv()
+	}
+	if isRefusal(err) {
+		return fmt.Errorf("node %s: %s", cluster.Status.Reporter, status.Convert(err).Message())
+	}
+	return nil
+}
+
+func isRefusal(err error) bool {
+	return status.Code(err) == codes.PermissionDenied || status.Code(err) == codes.Unauthenticated
 }
 
 // NewArchiver opens or creates the archive of cluster at location.
@@ -105,6 +132,7 @@ func (a *Archiver) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	workers.Go(func() { a.writeSegments(ctx) })
 	workers.Go(func() { a.maintainBases(ctx) })
+	workers.Go(func() { a.applyRetention(ctx) })
 	err := a.receiveChanges(ctx)
 	close(a.queue)
 	cancel()
@@ -136,12 +164,14 @@ func (a *Archiver) receiveChanges(ctx context.Context) error {
 			switch code := status.Code(err); {
 			case ctx.Err() != nil:
 				return nil
-			case code == codes.PermissionDenied || code == codes.Unauthenticated:
+			case isRefusal(err):
 				return fmt.Errorf("node %s: %s", member.Name, status.Convert(err).Message())
 			case code == codes.OutOfRange:
 				a.Logger.Error("the archive has a gap, and later times need a new base backup", "after", formatSlot(a.slots.through), "cause", status.Convert(err).Message())
 				a.slots = slotRange{}
 				a.metrics.needsBase.Store(true)
+			case code == codes.Canceled: // This process has not canceled the call.
+				a.Logger.Warn("continuing on another node", "node", member.Name, "error", "the node has stopped")
 			default:
 				a.Logger.Warn("continuing on another node", "node", member.Name, "error", status.Convert(err).Message())
 			}

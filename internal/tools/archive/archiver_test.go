@@ -43,16 +43,19 @@ func newResponse(data []byte, through state.Slot) *adminv1.ReadChangesResponse {
 	return &adminv1.ReadChangesResponse{Data: data, Checksum: xxhash.Sum64(data), ThroughSlot: uint64(through)}
 }
 
-// runArchiver returns once the changes of node are stored up to last.
-func (h *history) runArchiver(node mockNode, last state.Slot) *Archiver {
+func (h *history) startMockNode(node mockNode) backup.Cluster {
 	listener, err := new(net.ListenConfig).Listen(h.t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(h.t, err)
 	server := grpc.NewServer()
 	adminv1.RegisterAdminServer(server, node)
 	go func() { _ = server.Serve(listener) }() // The archiver logs any failure.
-	defer server.Stop()
-	cluster := backup.Cluster{Status: &adminv1.ClusterStatus{ClusterId: h.ClusterID, Members: []*adminv1.Member{{ClientAddress: listener.Addr().String()}}}}
-	archiver, err := NewArchiver(h.t.Context(), h.Location, cluster, Options{Logger: slog.New(slog.DiscardHandler)})
+	h.t.Cleanup(server.Stop)
+	return backup.Cluster{Status: &adminv1.ClusterStatus{ClusterId: h.ClusterID, Members: []*adminv1.Member{{ClientAddress: listener.Addr().String()}}}}
+}
+
+// runArchiver returns once the changes of node are stored up to last.
+func (h *history) runArchiver(node mockNode, last state.Slot) *Archiver {
+	archiver, err := NewArchiver(h.t.Context(), h.Location, h.startMockNode(node), Options{Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(h.t, err)
 	ctx, cancel := context.WithTimeout(h.t.Context(), 2*time.Minute)
 	go func() {

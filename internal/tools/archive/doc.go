@@ -4,7 +4,7 @@
 //
 // # Files
 //
-//   - archive-v1-CLUSTER_ID: Its name has the format version and the cluster.
+//   - archive-v1-CLUSTER_ID: Its name has the format version and the cluster. Without it, the checksums of the changes select among the clusters of the bases.
 //   - bases/NAME/: A backup.
 //   - pins/SLOT-EXPIRY-RANDOM-CLUSTER_ID: Until EXPIRY, in Unix seconds, a restore into that cluster needs the base at SLOT and the later changes.
 //   - changes/HOUR/AFTER-THROUGH-RANDOM.changes: The transactions of the slots above AFTER up to THROUGH, in the encoding of package feed,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	// The archive is listed this often, and while it needs a base or the interval is short, up to every minMaintenanceDelay.
 	minMaintenanceDelay, maxMaintenanceDelay = time.Second, 10 * time.Minute
 	statusTimeout                            = 6 * time.Second
+	// The name of an archiver's base is its start in baseTimeLayout, "-" and a random number.
+	baseTimeLayout = "20060102T150405Z"
 )
 
 // maintainBases begins anew with each span, since a base from before a gap cannot serve the changes after it.
@@ -40,7 +43,7 @@ func (a *Archiver) maintainBases(ctx context.Context) {
 	}
 }
 
-// maintainSpan adds the unfinished bases whose cut no replica holds to lostBases.
+// maintainSpan adds the unfinished bases that it will not resume to lostBases.
 func (a *Archiver) maintainSpan(ctx context.Context, lostBases map[string]bool) {
 	for backoff := minMaintenanceDelay; ; {
 		delay, err := a.runMaintenance(ctx, lostBases)
@@ -58,11 +61,14 @@ func (a *Archiver) maintainSpan(ctx context.Context, lostBases map[string]bool) 
 	}
 }
 
-// runMaintenance prunes, takes a base if one is due, and returns the delay until its next call.
+// runMaintenance takes a base if one is due, and returns the delay until its next call.
 func (a *Archiver) runMaintenance(ctx context.Context, lostBases map[string]bool) (time.Duration, error) {
 	catalog, err := a.ReadCatalog(ctx)
 	if err != nil {
 		return 0, err
+	}
+	if err := a.repairMarker(ctx); err != nil && ctx.Err() == nil {
+		a.Logger.Error("cannot check the archive's marker", "error", err)
 	}
 	for _, problem := range catalog.Problems {
 		a.Logger.Warn("ignoring a base", "error", problem)
@@ -72,12 +78,6 @@ func (a *Archiver) runMaintenance(ctx context.Context, lostBases map[string]bool
 		a.metrics.baseSlot.Store(int64(current.manifest.Slot))
 	}
 	delay := maxMaintenanceDelay
-	if a.Retention > 0 {
-		delay = min(delay, a.Retention/4)
-		var pruner sync.WaitGroup
-		defer pruner.Wait()
-		pruner.Go(func() { a.pruneArchive(ctx, catalog) })
-	}
 	if err := a.refreshStatus(ctx); err != nil {
 		return 0, err
 	}
@@ -92,13 +92,24 @@ func (a *Archiver) runMaintenance(ctx context.Context, lostBases map[string]bool
 	return max(delay, minMaintenanceDelay), nil
 }
 
-// pruneArchive may take hours, so it runs beside createBase. That resumes no base which is old enough to be deleted.
-func (a *Archiver) pruneArchive(ctx context.Context, catalog *Catalog) {
-	if firstTime, err := catalog.Prune(ctx, a.Retention); err != nil && ctx.Err() == nil {
-		a.Logger.Error("cannot prune the archive", "error", err)
-	} else if err == nil && firstTime != "" {
-		a.Logger.Info("pruned the archive", "before", firstTime)
+// applyRetention depends neither on the cluster nor on a successful write, so it frees a full disk. A pass may take hours,
+// so it runs beside createBase. That resumes no base which is old enough to be deleted.
+func (a *Archiver) applyRetention(ctx context.Context) {
+	for delay := time.Duration(0); a.Retention > 0 && host.SleepContext(ctx, delay); delay = max(min(a.Retention/4, maxMaintenanceDelay), minMaintenanceDelay) {
+		if firstTime, err := a.pruneArchive(ctx); err != nil && ctx.Err() == nil {
+			a.Logger.Error("cannot prune the archive", "error", err)
+		} else if err == nil && firstTime != "" {
+			a.Logger.Info("pruned the archive", "before", firstTime)
+		}
 	}
+}
+
+func (a *Archiver) pruneArchive(ctx context.Context) (firstTime string, _ error) {
+	catalog, err := a.ReadCatalog(ctx)
+	if err != nil {
+		return "", err
+	}
+	return catalog.Prune(ctx, a.Retention)
 }
 
 // refreshStatus learns of the nodes that have joined or left.
@@ -122,7 +133,10 @@ func (a *Archiver) refreshStatus(ctx context.Context) (err error) {
 
 // createBase resumes an unfinished base that is newer than current, which may be nil, or else takes a new one.
 func (a *Archiver) createBase(ctx context.Context, catalog *Catalog, current *base, lostBases map[string]bool) error {
-	name := fmt.Sprintf("%s-%08x", time.Now().UTC().Format("20060102T150405Z"), rand.Uint32())
+	if err := catalog.requireReadableBases(time.Now().Add(-a.BaseInterval)); err != nil {
+		return err
+	}
+	name := fmt.Sprintf("%s-%08x", time.Now().UTC().Format(baseTimeLayout), rand.Uint32())
 	if unfinished := catalog.findLastBase(func(b base) bool {
 		isDisputed := slices.ContainsFunc(b.manifest.Groups, func(group backup.Group) bool { return len(group.DisputedShards) > 0 })
 		return b.manifest.IsUndivided && !isDisputed && !lostBases[b.name] && catalog.isCurrent(b) && (current == nil || b.manifest.Slot > current.manifest.Slot)
@@ -134,6 +148,21 @@ func (a *Archiver) createBase(ctx context.Context, catalog *Catalog, current *ba
 	if err == nil {
 		a.Logger.Info("the base backup is complete", "name", name, "time", formatSlot(manifest.Slot))
 	}
-	lostBases[name] = errors.Is(err, backup.ErrCutLost)
+	// An unreachable replica may still hold the cut, but those that have released it can serve a new one now.
+	lostBases[name] = errors.Is(err, backup.ErrCutLost) || errors.Is(err, backup.ErrCutReleased) || errors.Is(err, backup.ErrDirectoryNotEmpty)
 	return err
+}
+
+// requireReadableBases fails if several bases that archivers have begun after since are unreadable.
+// Without permission to read, every further base would only fill the storage.
+func (c *Catalog) requireReadableBases(since time.Time) error {
+	names := slices.DeleteFunc(slices.Clone(c.unreadableNames), func(name string) bool {
+		text, _, _ := strings.Cut(name, "-")
+		startedAt, err := time.Parse(baseTimeLayout, text)
+		return err != nil || startedAt.Before(since)
+	})
+	if len(names) > 1 {
+		return fmt.Errorf("no further base is taken while the new bases %q cannot be read", names)
+	}
+	return nil
 }

@@ -38,7 +38,9 @@ func (c *Catalog) Prune(ctx context.Context, retention time.Duration) (firstTime
 	if err := c.requireUnpinned(ctx, slot); err != nil {
 		return "", fmt.Errorf("nothing is pruned: %w", err)
 	}
-	if err := kept.manifest.ListFiles(c.getBasePath(kept.name), 0).Verify(ctx, io.Discard); err != nil {
+	if err := kept.manifest.ListFiles(c.getBasePath(kept.name), 0).Verify(ctx, io.Discard); isUnreadable(err) || ctx.Err() != nil {
+		return "", fmt.Errorf("nothing is pruned, because the base %q cannot be read: %w", kept.name, cmp.Or(err, context.Cause(ctx)))
+	} else if err != nil {
 		return "", fmt.Errorf("nothing is pruned, because the base %q fails its verification; delete it if it is damaged: %w", kept.name, err)
 	}
 	// The changes go first, so after an interruption no later time depends on a base that lacks files.

@@ -77,6 +77,12 @@ func (a *Archive) encodeSegment(slots slotRange, transactions []byte) []byte {
 	return append(compressed, a.computeChecksum(slots, compressed)...)
 }
 
+// checkSegmentFile returns file without its checksum, and whether that matches.
+func (a *Archive) checkSegmentFile(slots slotRange, file []byte) (compressed []byte, isValid bool) {
+	compressed = file[:max(len(file)-sha256.Size, 0)]
+	return compressed, bytes.Equal(file[len(compressed):], a.computeChecksum(slots, compressed))
+}
+
 // readSegment verifies s and passes its transactions to visit, which must not keep one. It returns the size of the file.
 func (a *Archive) readSegment(ctx context.Context, s segment, visit func(*feed.Transaction) error) (byteCount int, _ error) {
 	path := a.getSegmentPath(s)
@@ -84,8 +90,8 @@ func (a *Archive) readSegment(ctx context.Context, s segment, visit func(*feed.T
 	if err != nil {
 		return 0, err
 	}
-	compressed := file[:max(len(file)-sha256.Size, 0)]
-	if !bytes.Equal(file[len(compressed):], a.computeChecksum(s.slotRange, compressed)) {
+	compressed, isValid := a.checkSegmentFile(s.slotRange, file)
+	if !isValid {
 		return 0, fmt.Errorf("%s is corrupt, or of another archive: its SHA-256 does not match; it holds the changes after %s", path, formatSlot(s.after))
 	}
 	data, err := getDecompressor().DecodeAll(compressed, nil)
@@ -142,15 +148,20 @@ func parseSegmentName(name string) (_ segment, isValid bool) {
 	return segment{slotRange{state.Slot(after), state.Slot(through)}, name}, after < through
 }
 
-// findLastSlot returns the end of the archived changes, or 0. It lists only the last directory that has any.
-func (a *Archive) findLastSlot(ctx context.Context) (last state.Slot, _ error) {
+// listLastSegments returns those of the last directory that has any.
+func (a *Archive) listLastSegments(ctx context.Context) (segments []segment, _ error) {
 	hours, err := a.listHours(ctx)
-	for index := len(hours) - 1; index >= 0 && err == nil && last == 0; index-- {
-		var segments []segment
+	for index := len(hours) - 1; index >= 0 && err == nil && len(segments) == 0; index-- {
 		segments, err = a.listSegments(ctx, hours[index:][:1])
-		for _, s := range segments {
-			last = max(last, s.through)
-		}
+	}
+	return segments, err
+}
+
+// findLastSlot returns the end of the archived changes, or 0.
+func (a *Archive) findLastSlot(ctx context.Context) (last state.Slot, _ error) {
+	segments, err := a.listLastSegments(ctx)
+	for _, s := range segments {
+		last = max(last, s.through)
 	}
 	return last, err
 }

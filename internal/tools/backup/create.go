@@ -21,6 +21,9 @@ import (
 // unfinishedFileName matches the files that an interrupted Create can leave.
 var unfinishedFileName = regexp.MustCompile(`^(group-\d{4}|manifest\.json\.tmp$)`)
 
+// ErrDirectoryNotEmpty is the error of Create for a directory with a finished backup or other files.
+var ErrDirectoryNotEmpty = errors.New("is not empty")
+
 // Options configures Create. The zero value copies all groups at a new cut, without a rate limit.
 type Options struct {
 	// Groups, if not empty, selects the groups to copy.
@@ -87,7 +90,7 @@ func prepareDirectory(ctx context.Context, directory string) error {
 	names, err := objectstore.ListNames(ctx, directory)
 	for _, name := range names {
 		if name != "lost+found" && !unfinishedFileName.MatchString(name) {
-			return fmt.Errorf("directory %s is not empty: it holds %q, which is no file of an unfinished backup", directory, name)
+			return fmt.Errorf("directory %s %w: it holds %q, which is no file of an unfinished backup", directory, ErrDirectoryNotEmpty, name)
 		}
 	}
 	return err

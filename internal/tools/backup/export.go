@@ -22,6 +22,9 @@ import (
 // receiveTimeout is how long a replica may send nothing during an export.
 const receiveTimeout = 2 * time.Minute
 
+// ErrCutReleased matches an error of Create if a replica that answers cannot serve the cut. Without ErrCutLost, an unreachable one may hold it.
+var ErrCutReleased = errors.New("a replica has released the backup's state")
+
 var errNotEmpty = errors.New("the cluster is not empty")
 
 // replicaError is a failure of the source of an export, or of the connection to it.
@@ -41,6 +44,11 @@ func (e replicaErrors) Error() string {
 		lines = append(lines, failure.Error())
 	}
 	return cmp.Or(strings.Join(lines, "\n"), "every replica has been asked")
+}
+
+// Is implements errors.Is for ErrCutReleased.
+func (e replicaErrors) Is(target error) bool {
+	return target == ErrCutReleased && slices.ContainsFunc(e, func(failure *replicaError) bool { return failure.isPermanent })
 }
 
 // isTransient reports whether one of the replicas may still hold the cut.
