@@ -20,7 +20,8 @@ metadata:
   name: REGION
   namespace: forestamp
 spec:
-  maxUnavailable: 1
+  # With 1, Kubernetes would evict an unready pod, whose group cannot spare it, and an evictor may shorten preStop. Delete pods instead.
+  maxUnavailable: 0
   selector:
     matchLabels: {app.kubernetes.io/name: forestamp, app.kubernetes.io/instance: REGION}
 ---

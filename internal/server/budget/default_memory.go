@@ -5,16 +5,22 @@ import (
 	"sync"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/prometheus/procfs"
 
 	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
-// GetContainerBytes returns the memory limit of the process's cgroup at the first call, or 0 unless it has one below the machine's
-// memory. The machine's memory is no basis for a default, because any number of containers without a limit can share it.
+// GetContainerBytes returns the memory limit of the process's cgroup at the first call, or 0 unless it has one of its own below the machine's
+// memory. Neither that memory nor only a parent's limit is a basis for a default, because any number of containers can share them.
 var GetContainerBytes = sync.OnceValue(func() uint64 {
-	limit, err := memlimit.FromCgroup()
-	if machineBytes, _ := memlimit.FromSystem(); err != nil || limit >= machineBytes {
+	process, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	ownLimit := readOwnLimit(process)
+	limit, err := memlimit.FromCgroup() // The lowest of the cgroup and its ancestors.
+	if machineBytes, _ := memlimit.FromSystem(); err != nil || ownLimit == 0 || ownLimit >= machineBytes {
 		return 0
 	}
 	return limit

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,7 +17,10 @@ func DropCachedPages(file vfs.File) {
 
 // startWriteback waits for the writeback in progress, and starts that of the other pages up to length.
 func startWriteback(file vfs.File, length int64) error {
-	return unix.SyncFileRange(int(file.Fd()), 0, length, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+	if err := unix.SyncFileRange(int(file.Fd()), 0, length, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE); !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return nil // The next sync writes the pages.
 }
 
 // isOnlyReference reports whether the open file has neither a name nor another descriptor, in any process.
