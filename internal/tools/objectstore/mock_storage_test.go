@@ -87,10 +87,10 @@ func startPipeStorage(t *testing.T, environment map[string]string) *mockStorage 
 	go func() { _ = server.Serve(listener) }() // It ends with the test.
 	endpoint, err := getEndpoint()
 	require.NoError(t, err)
+	clients.Delete(*endpoint) // It stays after the test, so no late request gets a real transport.
 	_, err = addClient(endpoint, &http.Transport{DialContext: listener.dial, DialTLSContext: listener.dial})
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		clients.Delete(*endpoint)
 		require.NoError(t, server.Close())
 		time.Sleep(time.Minute) // Simulated. The goroutines of abandoned requests end.
 	})

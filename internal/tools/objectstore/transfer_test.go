@@ -251,7 +251,8 @@ func TestStreamsShareTheirBuffersAndLeaveNoParts(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		require.EqualValues(t, streamCount+sharedBufferCount, bufferCount.Load())
+		assert.Greater(t, int(bufferCount.Load()), sharedBufferCount)
+		assert.LessOrEqual(t, int(bufferCount.Load()), streamCount+sharedBufferCount) // A stream may hold a shared buffer that it has not filled.
 		cancel()
 		streams.Wait()
 		require.Empty(t, storage.uploads)
