@@ -17,6 +17,7 @@ import (
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/placement"
 	"github.com/forestamp/forestamp/internal/server/admin"
+	"github.com/forestamp/forestamp/internal/server/api"
 	"github.com/forestamp/forestamp/internal/server/host"
 	"github.com/forestamp/forestamp/internal/state"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
@@ -58,7 +59,10 @@ func NewService(h *host.Host, backend Backend) *Service {
 }
 
 // Register adds the Service to server.
-func (s *Service) Register(server *grpc.Server) { adminv1.RegisterTopologyServer(server, s) }
+func (s *Service) Register(server *grpc.Server) {
+	const maxTargetBytes = 4 << 20 // 1 KiB of the cluster file for each of topology.MaxNodeCount nodes.
+	server.RegisterService(api.RaiseRequestLimit(adminv1.Topology_ServiceDesc, maxTargetBytes, "PlanTopology", "ApplyTopology"), s)
+}
 
 // updateState returns a gRPC error: FailedPrecondition for one of update, which has then changed nothing.
 func (s *Service) updateState(ctx context.Context, update func(*cluster.State) error) (*cluster.State, error) {
