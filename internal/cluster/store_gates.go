@@ -56,9 +56,9 @@ func (s *Store) FenceCalls(ctx context.Context, epoch uint64) error {
 	})
 }
 
-// PrepareJoiningGroup gives the gate of group the settings of that of group 0. It first waits until group has decided the slot in which
-// it was added. It can then include no attempt up to that slot, whose reports a node with an earlier state may delete.
-func (s *Store) PrepareJoiningGroup(ctx context.Context, group int) error {
+// WaitUntilStateSlotIsDecided returns once group has decided the slot of the last update of the state, such as the group's addition or
+// activation. It can then include no attempt up to that slot, whose reports a node with an earlier state may delete.
+func (s *Store) WaitUntilStateSlotIsDecided(ctx context.Context, group int) error {
 	stateRow, err := s.readRow(ctx, StateKey)
 	if err != nil {
 		return err
@@ -69,13 +69,20 @@ func (s *Store) PrepareJoiningGroup(ctx context.Context, group int) error {
 			return err
 		}
 		if IsReadAfterWrite(result, stateRow.Version) {
-			break
+			return nil
 		}
 		select {
 		case <-time.After(minRetryDelay):
 		case <-ctx.Done():
 			return fmt.Errorf("its slot %d trails the last update of the cluster state: %w", result.Position.GetSlot(), ctx.Err())
 		}
+	}
+}
+
+// PrepareJoiningGroup gives the gate of group the settings of that of group 0, after WaitUntilStateSlotIsDecided.
+func (s *Store) PrepareJoiningGroup(ctx context.Context, group int) error {
+	if err := s.WaitUntilStateSlotIsDecided(ctx, group); err != nil {
+		return err
 	}
 	return s.updateRow(ctx, NewGateKey(group), func(row txn.Row) (*txn.Request, error) {
 		reference, err := s.readRow(ctx, NewGateKey(0))

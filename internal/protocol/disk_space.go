@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
+	clusterv1 "github.com/forestamp/forestamp/proto/forestamp/cluster/v1"
 )
 
 // lowSpaceHold is how long a group counts as low on disk space after its wire.GroupStatus.LowSpaceSlot.
@@ -19,12 +21,13 @@ func (v *View) IsLowOnSpace(group int) bool {
 }
 
 // GetPulledRecordsBound returns the slot up to which no other group needs the reports of ownGroup. A group that the layout
-// lacks was added after StateSlot, and needs none up to there: see cluster.Store.PrepareJoiningGroup. A joining group counts,
-// because it may have become active in a later layout.
+// lacks, or that is joining, was added or activated after StateSlot, and needs none up to there: see cluster.Store.WaitUntilStateSlotIsDecided.
+// Before version 6 no such wait need follow an activation, so a joining group counts.
 func (v *View) GetPulledRecordsBound(ownGroup int) state.Slot {
 	bound := v.StateSlot
 	for group := range v.Groups {
-		if group != ownGroup && !v.Layout.IsGroupRemoved(group) {
+		isJoining := v.GetActiveVersion() >= wire.Version6 && v.ClusterState.Groups[group].Phase == clusterv1.Group_JOINING
+		if group != ownGroup && !v.Layout.IsGroupRemoved(group) && !isJoining {
 			bound = min(bound, v.Groups[group].MajorityDurable)
 		}
 	}
@@ -44,17 +47,22 @@ func (v *View) GetResolvedSlot() state.Slot {
 // majority of the group, without it, has durably resolved at least as much. Equal slots rank by
 // region, so the replicas that discard theirs at one time are always the last minority.
 func (v *View) GetRedundantSlot(layout topology.Layout, self topology.NodeID) state.Slot {
+	// MajorityDurable also counts the peers that are down, and perhaps this replica. A peer that is heard may have lost its disk since.
+	rememberedSlot := max(v.Groups[layout.GetGroup(self)].MajorityDurable, 1) - 1
 	var slots [topology.MaxRegionCount]state.Slot
-	for region, peer := range v.Peers {
-		if region < layout.GetRegion(self) {
+	for region, peer := range v.Peers[:layout.RegionCount] {
+		switch {
+		case region == layout.GetRegion(self):
+		case peer == wire.Progress{}:
+			slots[region] = rememberedSlot
+		case region < layout.GetRegion(self):
 			slots[region] = peer.Durable
-		} else if region > layout.GetRegion(self) {
+		default:
 			slots[region] = max(peer.Durable, 1) - 1
 		}
 	}
 	slices.Sort(slots[:])
-	// MajorityDurable also counts the peers that are down, and perhaps this replica.
-	return max(slots[len(slots)-1-layout.RegionCount/2], max(v.Groups[layout.GetGroup(self)].MajorityDurable, 1)-1)
+	return slots[len(slots)-1-layout.RegionCount/2]
 }
 
 // GetMajorityDurableSlot returns a slot that a majority of the stores of ownGroup, and one that is heard, hold durably.

@@ -343,6 +343,9 @@ func TestSnapshotThatDoesNotFitHoldsExecutionOnlyBehindAMajority(t *testing.T) {
 	require.Equal(t, 1, g.snapshotCount)
 
 	g.context.View.Groups[0].MajorityDurable = g.executed + 1
+	for region := 1; region < len(g.sources); region++ {
+		g.context.View.Peers[region].Durable = g.executed + 1
+	}
 	g.runFor(time.Second)
 	require.Equal(t, 2, g.snapshotCount, "the store may now be discarded")
 	g.HandleInterruption(protocol.SnapshotInterruption{LacksSpace: true})

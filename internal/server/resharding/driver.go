@@ -12,6 +12,8 @@ import (
 
 	"google.golang.org/grpc/status"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/forestamp/forestamp/internal/cluster"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/placement"
@@ -196,8 +198,29 @@ func (s *Service) moveShards(ctx context.Context, current *cluster.State) error 
 		}
 		return err
 	}
+	if current.ShardMap.Move == nil {
+		if err := s.waitForDestinations(ctx, current); err != nil {
+			return err
+		}
+	}
 	s.setWaitReason(ctx, "")
 	return s.runMover(ctx, current, placement.GetGoal(current, cluster.StepMove), checkHealth)
+}
+
+// waitForDestinations precedes the first write that a new group shares with another; see protocol.View.GetPulledRecordsBound.
+func (s *Service) waitForDestinations(ctx context.Context, current *cluster.State) error {
+	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
+	defer cancel()
+	var waits errgroup.Group
+	for _, group := range listDestinations(current) {
+		waits.Go(func() error {
+			if err := s.backend.GetClusterStore().WaitUntilStateSlotIsDecided(ctx, group); err != nil {
+				return fmt.Errorf("the destination group %d commits nothing: %w", group, err)
+			}
+			return nil
+		})
+	}
+	return waits.Wait()
 }
 
 // runMover works toward goal until that is reached, the change no longer is that of current, or checkHealth, if set, fails.
