@@ -107,6 +107,9 @@ type Calls []txn.Call
 // LowOnSpace, from the driver to RoleNetwork, states whether the disk is full or nearly so.
 type LowOnSpace bool
 
+// DeletionRate, from the driver to RoleNetwork, is that of the node's disk.
+type DeletionRate wire.DeletionRate
+
 // Draining, for RoleCoordinator, selects whether new calls are refused.
 type Draining bool
 

@@ -156,11 +156,12 @@ func (s *Server) openStorage(cluster *config.Cluster) (err error) {
 		return fmt.Errorf("cluster file %s: memory_budget_mib is %d, expected at most this machine's memory in MiB: %w", s.options.ClusterFile, cluster.MemoryBudgetMiB, err)
 	}
 	s.Storage, err = storage.Open(s.DataDirectory, storage.Options{
-		FS:               s.options.FS,
-		MemoryBytes:      storageBytes,
-		ShardCount:       cluster.ShardCount,
-		CheckVersionFile: s.versions.LoadRecord,
-		GetActiveVersion: s.versions.GetActiveVersion,
+		FS:                s.options.FS,
+		MemoryBytes:       storageBytes,
+		ShardCount:        cluster.ShardCount,
+		CheckVersionFile:  s.versions.LoadRecord,
+		GetActiveVersion:  s.versions.GetActiveVersion,
+		EncryptsSnapshots: cluster.TLSDirectory != "",
 		BeforeMigration: func(data []byte) error {
 			_, err := identity.DecodeStoredIdentity(data, cluster, s.Self)
 			return err

@@ -13,7 +13,8 @@ With a tmpfs of 100 MiB that a program refilled every 2 ms, the eleventh start h
 A start that still waits logs that after a second, and `/readyz` says `starting: the disk is full`. SIGTERM ends it with exit code 0.
 
 **Open.** The whole reserve is released for the duration of a write that needs it, and no system call passes blocks from one file to another. The program with the interval of 2 ms thus drained
-it in 22 starts. Releasing it in parts would only slow that, and was not built.
+it in 22 starts. Releasing it in parts would only slow that, and was not built. Nor was a reserve of preallocated files that a rename turns into new metadata files:
+Pebble's replaced manifest could return to it only by truncation, which frees its blocks for the other program. A node that did open on such a disk could not flush either.
 
 **Tests.** `storage.TestStoreIsDiscardedRepeatedlyAndOpensWhileAnotherProgramFillsTheDisk`, `server.TestStartWithoutAReserveReportsTheFullDiskAndStops`, and
 `storage.TestStorageOpensOnAFullDiskAfterTheLossOfItsReserve`, expected to fail.

@@ -7,6 +7,7 @@
 **Fix.** Snapshots, compactions, the shrinker's working space and the vote log use `getHeadroomBytes`, which is at most 1 GiB. Only the rules that keep room for a collection,
 or must act before `disk-full`, follow that threshold: the garbage limit, conversion, the wait of flushes, and the deletion of records with shrinking. The same test then passed.
 
-**Cost.** A snapshot that barely fits may leave too little space to collect the largest row file. That was not tested.
+A snapshot that barely fitted could then leave too little space to collect its largest row file, so the node stayed full. A snapshot now also leaves five of its own largest files free,
+which exceeds 1 GiB from 205 GiB on, and is at most 5 GiB. A copy-on-write file system may need space even to delete; none was tested.
 
-**Test.** `storage.TestSnapshotMayUseAllButOneGiBOfALargeDisk`.
+**Tests.** `storage.TestSnapshotMayUseAllButOneGiBOfALargeDisk`, `storage.TestSnapshotThatBarelyFitsLeavesRoomToCopyItsLargestRowFile`.

@@ -8,4 +8,8 @@ their directories, all six nodes of a cluster refused to start. Following the er
 **Fix.** The error for a missing segment names that cause and the repair, which is to delete `INVENTORY`. All six nodes then started, and the cluster served its key.
 The repair is not automatic: `INVENTORY` does not say which segments were free, so a start cannot tell this case from the loss of the newest votes.
 
-**Test.** `storage.TestErrorAfterARefusedDowngradeNamesTheRepair`.
+**Second fix.** Deleting `INVENTORY` also deleted the log's last sequence number, so the same repair hid a segment that was really lost. The error now names the removal markers to create instead,
+and the start still refuses a log that ends before that number. That number is written at each flush and tolerates one torn chunk, so an operator who applies the repair without its cause can still lose the votes after the last flush.
+Recording the use of each segment would put a file's replacement on the commit path.
+
+**Tests.** `storage.TestErrorAfterARefusedDowngradeNamesTheRepair`, `storage.TestRepairAfterARefusedDowngradeHidesNoFlushedVote`.

@@ -19,5 +19,6 @@ matches a confirmed one or a majority. That costs no availability: after a full 
 that had stopped last would have waited for ever. Two empty stores now match at any slots. That misses an empty foreign store in a group whose first writes no peer has flushed.
 
 **Remaining.** With one region nothing can be compared. An own store with no row and no record in common with its peers waits for the operator.
+No fix is possible for one region or a majority of copies: no byte of those formats tells a foreign store from the node's own, and both would have to be refused.
 
-**Test.** `storetest.TestUnmarkedStoreOfAnotherClusterIsNeverServed`, `storage.TestSamplesMatchOnlyStoresWithTheSameHistory`.
+**Tests.** `storetest.TestUnmarkedStoreOfAnotherClusterIsNeverServed`, `storage.TestSamplesMatchOnlyStoresWithTheSameHistory`, and `storage.TestEmptyStoreOfAnotherClusterMatchesNoPeer`, expected to fail.

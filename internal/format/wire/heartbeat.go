@@ -83,6 +83,17 @@ type GroupStatus struct {
 	Lag, QueueDelay time.Duration
 	// Load is about the number of attempts that the local replica has received in the last LoadMemory, or 0 if it is unknown.
 	Load int64
+	// DeletionRate is the highest that a majority of the replicas permits.
+	DeletionRate DeletionRate
+}
+
+// DeletionRate is the bytes per second of stored results that deletions may add to a disk, or 0 without a limit. Version 5 has none.
+type DeletionRate int64
+
+func (r *DeletionRate) code(c *coder) {
+	if c.version >= Version6 {
+		codec.Varint(&c.Coder, r)
+	}
 }
 
 func (s *GroupStatus) code(c *coder) {
@@ -93,6 +104,7 @@ func (s *GroupStatus) code(c *coder) {
 	codec.Varint(&c.Coder, &s.Lag)
 	codec.Varint(&c.Coder, &s.QueueDelay)
 	codec.Varint(&c.Coder, &s.Load)
+	s.DeletionRate.code(c)
 }
 
 // SpaceReport counts how often a replica has become low on disk space or ceased to be. Only that
@@ -121,6 +133,7 @@ type Heartbeat struct {
 	Interval time.Duration
 	// SpaceReports holds, by region, the latest that the sender knows of each replica of its group.
 	SpaceReports [topology.MaxRegionCount]SpaceReport
+	DeletionRate DeletionRate // Of the sender's disk.
 	// HearsReceiver is set if the receiver's frames reach the sender.
 	HearsReceiver bool
 	// Delay and Jitter describe frames from the receiver to the sender, in cluster
@@ -184,6 +197,7 @@ func (m *Heartbeat) code(c *coder) {
 	c.codeGroups(&m.GroupsWithoutList)
 	codec.Uvarint(&c.Coder, &m.ClusterEpoch)
 	c.codeSlot(&m.StateSlot)
+	m.DeletionRate.code(c)
 }
 
 func (c *coder) codeGroups(groups *[]int) {

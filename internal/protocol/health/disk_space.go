@@ -1,9 +1,13 @@
 package health
 
 import (
+	"cmp"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/topology"
 )
 
 // minDownTime exceeds a pause, and the search for a relay path around a blocked link.
@@ -11,6 +15,23 @@ const minDownTime = 3 * time.Second
 
 // SetLowOnSpace reports whether this node's disk is full or nearly so.
 func (m *Monitor) SetLowOnSpace(isLow bool) { m.isLowOnSpace = isLow }
+
+// SetDeletionRate reports the rate that this node's disk permits.
+func (m *Monitor) SetDeletionRate(rate wire.DeletionRate) { m.deletionRate = rate }
+
+// getMajorityDeletionRate returns the highest rate that a majority of the group permits, or all active replicas if those are fewer.
+func (m *Monitor) getMajorityDeletionRate() wire.DeletionRate {
+	rates := append(make([]wire.DeletionRate, 0, topology.MaxRegionCount), m.deletionRate)
+	for i := range m.column {
+		if m.isActive(&m.column[i]) {
+			rates = append(rates, m.column[i].heartbeat.DeletionRate)
+		}
+	}
+	slices.SortFunc(rates, func(a, b wire.DeletionRate) int {
+		return cmp.Compare(cmp.Or(b, math.MaxInt64), cmp.Or(a, math.MaxInt64))
+	})
+	return rates[min(len(m.column)/2, len(rates)-1)]
+}
 
 // updateSpaceReports merges the reports that the group peers know, and supersedes an outdated one of this
 // replica, which may be that of an earlier process.

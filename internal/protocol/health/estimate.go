@@ -224,6 +224,9 @@ func (m *Monitor) isRepresentative(replicaCount int) bool {
 }
 
 func mergeStatus(status *wire.GroupStatus, other wire.GroupStatus) {
+	if other.Frontier > status.Frontier {
+		status.DeletionRate = other.DeletionRate
+	}
 	status.MajorityDurable, status.Frontier = max(status.MajorityDurable, other.MajorityDurable), max(status.Frontier, other.Frontier)
 	status.LowSpaceSlot, status.Undecided = max(status.LowSpaceSlot, other.LowSpaceSlot), max(status.Undecided, other.Undecided)
 }
@@ -262,6 +265,7 @@ func (m *Monitor) updateGroups(view *protocol.View) {
 	}
 	mergeStatus(&view.Groups[c.Group], wire.GroupStatus{MajorityDurable: state.Slot(m.majorityDurable), Frontier: m.progress.Delivered, Undecided: state.Slot(m.undecidedSlot)})
 	m.updateLowSpaceSlot(&view.Groups[c.Group])
+	view.Groups[c.Group].DeletionRate = m.getMajorityDeletionRate()
 	for group := range m.row {
 		switch peer := &m.row[group]; {
 		case group == c.Group && m.isRepresentative(len(lags)):
@@ -271,7 +275,7 @@ func (m *Monitor) updateGroups(view *protocol.View) {
 		case m.isActive(peer):
 			mergeStatus(&view.Groups[group], peer.heartbeat.Groups[0])
 			view.Groups[group].Lag, view.Groups[group].QueueDelay = peer.heartbeat.Groups[0].Lag, peer.heartbeat.Groups[0].QueueDelay
-			view.Groups[group].Load = peer.heartbeat.Groups[0].Load
+			view.Groups[group].Load, view.Groups[group].DeletionRate = peer.heartbeat.Groups[0].Load, peer.heartbeat.Groups[0].DeletionRate
 		default:
 			view.Groups[group].Lag, view.Groups[group].QueueDelay, view.Groups[group].Load = 0, 0, 0
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/cluster"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/clock"
@@ -170,6 +171,32 @@ func TestGroupWithoutAQuorumIsBlockedInEveryRegion(t *testing.T) {
 	g.GetNode(2, group).IsPaused, g.GetNode(3, group).IsStalled, g.GetNode(4, group).IsStalled = false, false, false
 	g.RunFor(silenceTime)
 	requireBlocked(false)
+}
+
+func TestDeletionRateOfAMajorityReachesEveryNode(t *testing.T) {
+	g := protocoltest.StartGrid(t, 5, 2)
+	finalized := cluster.NewFirstState(g.Layout)
+	finalized.Epoch, finalized.ActiveVersion = finalized.Epoch+1, wire.Version6
+	data, err := cluster.EncodeState(finalized)
+	require.NoError(t, err)
+	for _, n := range g.Nodes {
+		n.HandleInput(protocol.Envelope{Body: protocol.CommittedState(data)})
+	}
+	requireRate := func(expected wire.DeletionRate, rates ...protocol.DeletionRate) {
+		t.Helper()
+		for region, rate := range rates {
+			g.GetNode(region, 1).HandleInput(protocol.Envelope{Body: rate})
+		}
+		g.RunFor(2 * silenceTime)
+		for _, n := range g.Nodes {
+			require.True(t, n.IsPaused || n.View.Groups[1].DeletionRate == expected && n.View.Groups[0].DeletionRate == 0, "node %d has %+v", n.Self, n.View.Groups)
+		}
+	}
+	requireRate(0, 0, 10, 0, 20, 0)
+	requireRate(30, 0, 10, 0, 20, 30)
+	g.GetNode(0, 1).IsPaused = true // The other node of its region needs the relayed status.
+	requireRate(20)
+	requireRate(0, 0, 0, 0, 0, 0)
 }
 
 func TestMajorityDurableSlotOfAGroupReachesEveryNode(t *testing.T) {

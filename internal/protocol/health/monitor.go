@@ -71,6 +71,7 @@ type Monitor struct {
 	progressChanged            bool
 	majorityDurable            protocol.MajorityDurable
 	stateSlot                  state.Slot
+	deletionRate               wire.DeletionRate
 	isLowOnSpace               bool
 	spaceReports               [topology.MaxRegionCount]wire.SpaceReport
 	isCountedDown              [topology.MaxRegionCount]bool
@@ -318,7 +319,7 @@ func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.No
 	heartbeat := wire.Heartbeat{
 		Interval: interval, RoundTrips: view.RoundTrips, CloseDelay: view.CloseDelay,
 		Stage: view.Stage, IsStopping: m.isStopping, Evaluator: m.evaluator, Groups: view.Groups, SpaceReports: m.spaceReports,
-		ClusterEpoch: view.ClusterState.GetEpoch(), StateSlot: view.StateSlot,
+		ClusterEpoch: view.ClusterState.GetEpoch(), StateSlot: view.StateSlot, DeletionRate: m.deletionRate,
 	}
 	isColumn := &peers[0] == &m.column[0]
 	if isColumn {

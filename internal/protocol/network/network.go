@@ -78,6 +78,8 @@ func (n *Network) HandleInput(input *protocol.Envelope) {
 		n.monitor.SetNonVoters(body)
 	case protocol.LowOnSpace:
 		n.monitor.SetLowOnSpace(bool(body))
+	case protocol.DeletionRate:
+		n.monitor.SetDeletionRate(wire.DeletionRate(body))
 	case protocol.CommittedState:
 		n.adoptState(body)
 	case *protocol.Congestion:

@@ -68,6 +68,7 @@ type replica struct {
 	durableSlot  state.Slot // As last reported to the Node.
 	draining     bool
 	isLowOnSpace bool
+	deletionRate int64
 	baseCounters map[string]uint64 // Of the earlier Nodes of this process.
 
 	contradictedRegions protocol.ContradictedRegions
@@ -289,6 +290,10 @@ func (r *replica) reportServerState() {
 	if isLow := d.Storage.IsLowOnSpace(); isLow != r.isLowOnSpace {
 		r.isLowOnSpace = isLow
 		r.postInput(protocol.RoleNetwork, protocol.LowOnSpace(isLow))
+	}
+	if rate := d.Storage.GetDeletionRate(time.Duration(d.GetCluster().RequestWindowSeconds) * time.Second); rate != r.deletionRate {
+		r.deletionRate = rate
+		r.postInput(protocol.RoleNetwork, protocol.DeletionRate(rate))
 	}
 	if limit := d.Scrubber.GetMaxIndependence(); limit != r.maxIndependence {
 		r.maxIndependence = limit

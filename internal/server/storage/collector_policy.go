@@ -24,6 +24,9 @@ const (
 	// That allowance is at most smallStoreGarbageFactor times the live rows, or rows.SmallStoreGarbageBytes if that is more.
 	smallStoreGarbageFactor = 4
 
+	// maxSmallFileCount small files are not worth merging.
+	maxSmallFileCount = 16
+
 	// A view that is older than longViewAge belongs to a snapshot or a backup, and may stay for hours.
 	longViewAge = 20 * time.Second
 
@@ -81,7 +84,7 @@ func (e *engine) chooseVictims() (victims []*rows.File) {
 		return nil
 	}
 	usages := slices.DeleteFunc(e.rows.ListUsage(), func(usage *rows.Usage) bool { return !usage.IsFinished || usage.File.Number < numberLimit })
-	if _, garbageBytes = rows.SumUsage(usages); garbageBytes <= maxBytes {
+	if garbageBytes = rows.SumReclaimableBytes(usages); garbageBytes <= maxBytes {
 		if numberLimit > 0 {
 			e.pinnedGarbage.Store(&pinnedGarbage{numberLimit, totals.FinishedGarbageBytes - garbageBytes})
 		}
@@ -91,13 +94,33 @@ func (e *engine) chooseVictims() (victims []*rows.File) {
 		return cmp.Compare(float64(b.GarbageBytes+1)/float64(b.TotalBytes+1), float64(a.GarbageBytes+1)/float64(a.TotalBytes+1))
 	})
 	remainingBytes = min(max(remainingBytes, (garbageBytes-maxBytes)/2), garbageBytes/2)
-	for _, usage := range usages {
+	for ; len(usages) > 0; usages = usages[1:] {
+		usage := usages[0]
 		if remainingBytes <= 0 && usage.TotalBytes-usage.GarbageBytes > usage.TotalBytes/nearlyEmptyDivisor {
 			break
 		}
 		victims, remainingBytes = append(victims, usage.File), remainingBytes-usage.GarbageBytes
 	}
+	merged := e.selectMergedFiles(usages)
+	for _, usage := range merged[:min(len(merged), 2*maxSmallFileCount)] { // That bounds the added work, and exceeds what a collection leaves.
+		victims = append(victims, usage.File)
+	}
 	return victims
+}
+
+// selectMergedFiles returns those of usages that have under an eighth of the usual size, if they are more than maxSmallFileCount.
+// Each collection ends its last files early, and they may never get any garbage.
+func (e *engine) selectMergedFiles(usages []*rows.Usage) (small []*rows.Usage) {
+	minBytes := e.rows.GetMaxFileBytes() / 8
+	for _, usage := range usages {
+		if usage.TotalBytes < minBytes {
+			small = append(small, usage)
+		}
+	}
+	if len(small) <= maxSmallFileCount {
+		return nil
+	}
+	return small
 }
 
 // isRecountDue reports whether the number of replaced rows suggests garbage beyond the limit that the estimates

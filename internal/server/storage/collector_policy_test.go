@@ -102,6 +102,60 @@ func TestDiskThatIsLowOnSpaceHasRoomToCopyItsLargestRowFile(t *testing.T) {
 	}
 }
 
+func TestSnapshotThatBarelyFitsLeavesRoomToCopyItsLargestRowFile(t *testing.T) {
+	for snapshotBytes := int64(1 << 30); snapshotBytes <= 64<<40; snapshotBytes *= 2 {
+		sample := space.Sample{TotalBytes: snapshotBytes + snapshotBytes/16, AvailableBytes: snapshotBytes + snapshotBytes/16}
+		sample.AvailableBytes -= sample.GetSnapshotRoom(snapshotBytes)
+		fileBytes := new(Options).getRowOptions(sample).GetMaxFileBytes(snapshotBytes)
+		victim := &rows.Usage{TotalBytes: fileBytes, GarbageBytes: fileBytes / 20, Tally: rows.Tally{RowCount: fileBytes / 32, RowBytes: fileBytes}}
+		assert.Positive(t, (&collection{victims: []*rows.Usage{victim}}).limitVictims(sample), "snapshot of %d GiB", snapshotBytes>>30)
+	}
+}
+
+func TestFullDiskCollectsNoFileForItsUnusedEnd(t *testing.T) {
+	t.Parallel()
+	fileSystem := vfs.NewMem()
+	store, batch := openTestStorage(t, newCollectingOptions(fileSystem)).Store, &state.WriteBatch{AppliedSlot: 1}
+	for index := range 40_000 {
+		batch.Entries = append(batch.Entries, state.Entry{Key: getQueueKey(index), Value: make([]byte, 30), Version: 1})
+	}
+	applyBatch(t, store, batch)
+	require.NoError(t, store.Flush())
+	e := store.engine.Load()
+	e.collectionMutex.Lock()
+	defer e.collectionMutex.Unlock()
+	fileSystem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 64 << 20, AvailBytes: 10 << 20})
+	maxGarbageBytes, _ := e.getGarbageLimits(e.rows.GetTotals().LiveBytes, e.disk.MeasureSpace(e.directory))
+	require.Greater(t, e.rows.GetTotals().GarbageBytes, maxGarbageBytes)
+	require.Empty(t, e.chooseVictims())
+	require.False(t, e.isRecountDue())
+}
+
+// Each collection leaves a small file of the rows that are never replaced.
+func TestSmallFilesOfCollectionsAreMerged(t *testing.T) {
+	t.Parallel()
+	options, random := newTestOptions(vfs.NewMem()), storagetest.NewRandom(1)
+	options.minGarbageBytes = 2 << 20
+	store := openTestStorage(t, options).Store
+	e := store.engine.Load()
+	for round := range 4 * maxSmallFileCount {
+		for _, version := range []uint64{1, 0} {
+			batch := &state.WriteBatch{AppliedSlot: store.GetAppliedSlot() + 1}
+			for index := range 6 {
+				batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprint("{a}temporary/", index), Value: storagetest.GenerateBytes(random, 500_000*int(version)), Version: version})
+			}
+			if version == 1 {
+				batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprint("{a}permanent/", round), Value: storagetest.GenerateBytes(random, 300), Version: 1})
+			}
+			applyBatch(t, store, batch)
+			require.NoError(t, store.Flush())
+		}
+		_, err := e.collectGarbage(t.Context(), e.chooseVictims())
+		require.NoError(t, err)
+	}
+	require.Less(t, e.rows.GetTotals().FileCount, int64(2*maxSmallFileCount))
+}
+
 func TestCollectionTakesAllFilesOfReplacedBalancesAndCopiesNoReceipt(t *testing.T) {
 	const accountCount, receiptCount = 400, 100
 	store, random := openTestStorage(t, newCollectingOptions(vfs.NewMem())).Store, storagetest.NewRandom(1)

@@ -14,6 +14,7 @@ import (
 	"github.com/forestamp/forestamp/internal/server/storage/inventory"
 	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 )
 
 func requireConfirmation(t *testing.T, store *Store, expected bool) {
@@ -105,4 +106,15 @@ func TestSamplesMatchOnlyStoresWithTheSameHistory(t *testing.T) {
 		require.NoError(t, errors.Join(ownErr, peerErr, matchErr, err))
 		require.Equal(t, test.expected, hasPeerRows || hasOwnRows || ownSample.IsEmptinessConfirmed(&peerSample), name)
 	}
+}
+
+func TestEmptyStoreOfAnotherClusterMatchesNoPeer(t *testing.T) {
+	foreignSample, foreignErr := history{cluster: "b", idleUntil: 9}.openStore(t).TakeSample(decodeTestRecord)
+	peerSample, err := history{cluster: "a", idleUntil: 7}.openStore(t).TakeSample(decodeTestRecord) // Its first write, in slot 8, was not flushed.
+	require.NoError(t, errors.Join(foreignErr, err))
+	var violation error
+	if foreignSample.IsEmptinessConfirmed(&peerSample) {
+		violation = errors.New("the peer confirms a store that has skipped the write in slot 8")
+	}
+	knownbug.ExpectFailure(t, "unmarked_foreign_store_accepted", violation)
 }

@@ -16,6 +16,15 @@ const spaceCheckInterval = 100 * time.Millisecond
 // IsLowOnSpace reports whether the disk is full or nearly so, or the vote log nears the space that a snapshot needs. It never blocks.
 func (s *Storage) IsLowOnSpace() bool { return s.disk.IsLowOnSpace() }
 
+// GetDeletionRate is that of space.Sample, for results that expire after requestWindow. It never blocks.
+func (s *Storage) GetDeletionRate(requestWindow time.Duration) int64 {
+	sample := s.lastSample.Load()
+	if sample == nil {
+		return 0
+	}
+	return sample.GetDeletionRate(requestWindow + s.Store.options.getResultRemovalDelay())
+}
+
 // SetPulledRecordsBound states that no other group needs the records up to slot. Unlike
 // WriteBatch.RecordsNeededAfter, this reaches a store whose writes wait for space. It never blocks.
 func (s *Storage) SetPulledRecordsBound(slot state.Slot) { s.pulledRecordsBound.Store(uint64(slot)) }
@@ -51,6 +60,8 @@ func (s *Storage) checkSpace() error {
 		s.disk.Logger.Warn("the disk is nearly full", "available_bytes", sample.AvailableBytes, "total_bytes", sample.TotalBytes,
 			"log_bytes", s.Log.GetTotalBytes(), "snapshot_bytes", snapshotBytes)
 	}
+	sample.AvailableBytes = max(sample.AvailableBytes-e.memory.GetUnflushedBytes(), 0)
+	s.lastSample.Store(&sample)
 	return nil
 }
 
@@ -61,7 +72,7 @@ func (s *Storage) measureSnapshotDemand(sample space.Sample) int64 {
 	if progress.TotalBytes == 0 || s.Log.GetTotalBytes() < sample.GetHeadroomBytes() {
 		return 0
 	}
-	byteCount := progress.TotalBytes - progress.CopiedBytes + sample.GetFloorBytes(space.Snapshot)
+	byteCount := progress.TotalBytes - progress.CopiedBytes + sample.GetSnapshotFloorBytes(progress.TotalBytes)
 	if byteCount > sample.GetBytesAboveFloor(space.NewData) && s.Store.IsRedundant(s.Store.GetAppliedSlot()) {
 		byteCount -= s.Store.measureStore()
 	}

@@ -9,8 +9,8 @@
 //   - vote log: A segment is overwritten with zeros after each quarter of the bound, because reuse need not overwrite all of it.
 //   - record files: Records are kept for at most a quarter of the bound. A file is reused only if all its bytes are younger than another
 //     quarter.
-//   - row files: A pass starts every third of the bound. It collects every file that holds any garbage, a few percent of the store at a
-//     time, and resumes after a restart.
+//   - row files: A pass starts every third of the bound, or sooner if that is under 5 minutes. It collects every file that holds any garbage,
+//     a few percent of the store at a time, and resumes after a restart.
 //   - point index: If it may be persisted, that pass begins by removing the hashes of deleted keys from it and its Bloom filter, and
 //     replaces the checkpoint.
 //   - Pebble tables: The same pass then compacts each key range into the bottom level, in steps of up to 1 GiB. It skips ranges that hold

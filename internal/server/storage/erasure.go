@@ -31,7 +31,10 @@ import (
 //	rows, tables: a pass starts every third of the bound and must finish within another
 func (o *Options) getErasureQuarter() time.Duration { return o.ErasureBound / 4 }
 
-func (o *Options) getErasurePeriod() time.Duration { return o.ErasureBound / 3 }
+// getErasurePeriod is less than a third of a bound of a few minutes, of which the removal of an expired result takes a large part.
+func (o *Options) getErasurePeriod() time.Duration {
+	return min(o.ErasureBound/3, max((o.ErasureBound-o.getErasureQuarter()-o.getResultRemovalDelay())/2, o.getErasureQuarter()))
+}
 
 // getErasureRate returns the bytes per second at which rewriting byteCount takes a quarter of a period.
 func (o *Options) getErasureRate(byteCount int64) float64 {

@@ -12,9 +12,6 @@ import (
 	"github.com/forestamp/forestamp/internal/state"
 )
 
-// An erasure pass also merges the files that have under an eighth of the usual size, if there are more than maxSmallFileCount.
-const maxSmallFileCount = 16
-
 // finishRowFiles returns a file number below which all files are finished. The
 // later ones receive no row that was durably replaced before the call.
 func (e *engine) finishRowFiles() (uint64, error) {
@@ -32,7 +29,7 @@ func (e *engine) eraseRows(ctx context.Context, numberLimit uint64, passSlot sta
 	if err != nil {
 		return err
 	}
-	var pending, small []*rows.Usage
+	var pending, clean []*rows.Usage
 	for number, usage := range c.usages {
 		if number >= numberLimit || !usage.IsFinished { // A restart may reuse the numbers of deleted files.
 			continue
@@ -41,13 +38,11 @@ func (e *engine) eraseRows(ctx context.Context, numberLimit uint64, passSlot sta
 			return err
 		} else if hasGarbage {
 			pending = append(pending, usage)
-		} else if usage.TotalBytes < e.rows.GetMaxFileBytes()/8 {
-			small = append(small, usage)
+		} else {
+			clean = append(clean, usage)
 		}
 	}
-	if len(small) > maxSmallFileCount {
-		pending = append(pending, small...)
-	}
+	pending = append(pending, e.selectMergedFiles(clean)...)
 	slices.SortFunc(pending, func(a, b *rows.Usage) int { return cmp.Compare(a.LiveRowBytes, b.LiveRowBytes) })
 	for len(pending) > 0 || e.rows.HasRetiredFileBelow(numberLimit) {
 		pendingCount := len(pending)

@@ -175,3 +175,12 @@ func TestLossOfTheErasureFileStartsAPass(t *testing.T) {
 	require.Eventually(t, func() bool { return test.storage.GetMetrics().ErasedSlot >= deletedSlot }, time.Minute, time.Millisecond)
 	require.Empty(t, storagetest.FindFiles(test.options.FS, testDirectory, secret))
 }
+
+func TestErasureBoundCoversAStoredResultAndTwoPeriods(t *testing.T) {
+	for _, bound := range []time.Duration{2 * time.Minute, 5 * time.Minute, DefaultErasureBound} {
+		options := Options{ErasureBound: bound}
+		require.NoError(t, options.applyDefaults())
+		maxRequestWindow := bound / 4
+		require.LessOrEqual(t, maxRequestWindow+options.getResultRemovalDelay()+2*options.getErasurePeriod(), bound)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -39,6 +40,11 @@ const (
 	// A result of minIsolatedResultBytes or more has a block of its own, after a tombstone; see writeResult.
 	minIsolatedResultBytes = 128 << 10
 )
+
+// getResultRemovalDelay returns how long an expired result stays in the ordered index: until the end of its period, and the next flush.
+func (o *Options) getResultRemovalDelay() time.Duration {
+	return time.Millisecond<<schema.PeriodShift + o.FlushInterval*5/4
+}
 
 // ingestTables atomically adds to Pebble what write writes. The caller holds flushMutex.
 func (e *engine) ingestTables(write func(*tableSetWriter) error) error {

@@ -34,7 +34,7 @@ func (s *Store) ServeSnapshot(ctx context.Context, peer int, stream io.ReadWrite
 	e := s.engine.Load()
 	sender := snapshot.Sender{
 		Store: exportedEngine{s, e, cutState}, Leases: e.leases, Flow: s.snapshotFlow, HashFlow: s.hashFlow,
-		ChunkBytes: s.options.snapshotSizes.ChunkBytes, Logger: s.options.Logger, Peer: peer, Stream: stream,
+		ChunkBytes: s.options.snapshotSizes.ChunkBytes, OmitsCompression: s.options.EncryptsSnapshots, Logger: s.options.Logger, Peer: peer, Stream: stream,
 	}
 	return sender.Serve(ctx)
 }

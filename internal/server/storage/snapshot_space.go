@@ -40,7 +40,7 @@ func (s *Store) IsRedundant(appliedSlot state.Slot) bool {
 func (s *Store) checkSnapshotSpace(remainingBytes int64, isExhausted bool) (missingBytes int64, _ error) {
 	records := s.engine.Load().records
 	sample, recordBytes := records.MeasureDeletable()
-	missingBytes = remainingBytes - sample.GetRoom(space.Snapshot)
+	missingBytes = remainingBytes - sample.GetSnapshotRoom(s.GetSnapshotProgress().TotalBytes)
 	if !isExhausted && missingBytes <= recordBytes {
 		s.disk.Space.Reserve(space.Snapshot, remainingBytes)
 		return 0, s.disk.RecordFailure(records.MakeRoom(remainingBytes))
@@ -69,7 +69,7 @@ func (s *Store) IsOutOfSpace() bool {
 // and DiscardStore would make room for its snapshot.
 func (s *Store) CheckSnapshotFitsWithoutStore(stream io.ReadWriter, slot state.Slot) (bool, error) {
 	peerSlot, snapshotBytes, err := snapshot.RequestSize(stream)
-	return err == nil && peerSlot > slot && snapshotBytes <= s.disk.MeasureSpace(s.directory).GetRoom(space.Snapshot)+s.measureStore(), err
+	return err == nil && peerSlot > slot && snapshotBytes <= s.disk.MeasureSpace(s.directory).GetSnapshotRoom(snapshotBytes)+s.measureStore(), err
 }
 
 // delaysDiscard reports whether a write to path, by waiting for space, keeps DiscardStore from freeing some.

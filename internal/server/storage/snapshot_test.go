@@ -347,6 +347,22 @@ func TestPendingCutPinsAllRecordsUntilItFails(t *testing.T) {
 	require.Equal(t, state.Slot(math.MaxUint64), leases.ExpireLeases())
 }
 
+func TestSizeOfAnEncryptedSnapshotDoesNotShowEqualValues(t *testing.T) {
+	const valueBytes = 100_000
+	for _, isEncrypted := range []bool{false, true} {
+		options := newTestOptions(vfs.NewMem())
+		options.EncryptsSnapshots = isEncrypted
+		source, target := &testSource{store: openTestStorage(t, options).Store}, openTestStorage(t, newTestOptions(vfs.NewMem())).Store
+		value := make([]byte, valueBytes)
+		batch := &state.WriteBatch{AppliedSlot: 1, Entries: []state.Entry{{Key: "{a}guess", Value: value, Version: 1}, {Key: "{a}secret", Value: value, Version: 1}}}
+		applyBatch(t, source.store, batch)
+		_, err := receiveSnapshot(t, target, source)
+		require.NoError(t, err)
+		require.Equal(t, isEncrypted, source.readBytes.Load() >= 2*valueBytes)
+		requireInstallation(t, target, newModel(batch))
+	}
+}
+
 func TestDamagedSnapshotChunkIsRejected(t *testing.T) {
 	source, batches := openLoadedStorage(t, newTestOptions(vfs.NewMem()), 8, 20_000)
 	options := newTestOptions(vfs.NewMem())

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 )
 
 // alterRow changes one row of source without advancing its slot.
@@ -131,4 +133,19 @@ func TestExpiredResultsAreNoDifference(t *testing.T) {
 	sources, expected := openReplicas(t, 2)
 	alterRow(t, sources[0], state.Entry{Space: state.ResultSpace, Key: getResultKey(139, 1), Value: []byte("expired"), Version: 1})
 	requireCopy(t, openTestStorage(t, newTestOptions(vfs.NewMem())).Store, expected, false, sources...)
+}
+
+// A source that is down, cannot cut, or has released its snapshot for lack of space verifies nothing.
+func TestWrongRowOfTheOnlySourceIsNotCopied(t *testing.T) {
+	sources, _ := openReplicas(t, 1)
+	alterRow(t, sources[0], state.Entry{Key: "row/3/7", Value: []byte("wrong"), Version: 1})
+	target := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
+	installSnapshot(t, sources[0].store, target)
+	read := state.ReadBatch{Entries: []state.Entry{{Key: "row/3/7"}}}
+	require.NoError(t, target.Read(&read))
+	var violation error
+	if string(read.Entries[0].Value) == "wrong" {
+		violation = errors.New("the rebuilt store has the wrong row")
+	}
+	knownbug.ExpectFailure(t, "unverified_snapshot_copies_wrong_row", violation)
 }

@@ -271,8 +271,27 @@ func TestErrorAfterARefusedDowngradeNamesTheRepair(t *testing.T) {
 	maps.DeleteFunc(directory.files, func(filePath string, data []byte) bool {
 		return path.Dir(filePath) == "/data/log" && strings.Count(string(data), frame.Magic) == 1 // Only the header.
 	})
-	require.ErrorContains(t, directory.openChanged(t, removePrefixes()), "delete /data/INVENTORY")
-	require.NoError(t, directory.openChanged(t, removePrefixes("INVENTORY")))
+	require.NoError(t, directory.openAsAdvised(t))
+}
+
+// openAsAdvised creates the files that the error of a first start names, and starts again.
+func (d closedDirectory) openAsAdvised(t *testing.T) error {
+	err := d.openChanged(t, removePrefixes())
+	require.ErrorContains(t, err, "create these empty files: ")
+	_, paths, _ := strings.Cut(err.Error(), "create these empty files: ")
+	return d.openChanged(t, func(files map[string][]byte) {
+		for filePath := range strings.FieldsSeq(paths) {
+			files[filePath] = nil
+		}
+	})
+}
+
+func TestRepairAfterARefusedDowngradeHidesNoFlushedVote(t *testing.T) {
+	directory := closedDirectory{}.addBatches(t, 1)
+	maps.DeleteFunc(directory.files, func(filePath string, data []byte) bool {
+		return path.Dir(filePath) == "/data/log" && strings.Count(string(data), frame.Magic) > 1
+	})
+	require.ErrorContains(t, directory.openAsAdvised(t), "but chunk 3 was durable")
 }
 
 func TestStoreOfAnotherDirectoryIsRefused(t *testing.T) {

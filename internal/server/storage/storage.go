@@ -73,6 +73,8 @@ type Options struct {
 	ErasureBound time.Duration
 	// SnapshotBytesPerSecond limits the total rate at which snapshots are served, and separately that at which they are hashed.
 	SnapshotBytesPerSecond int64
+	// EncryptsSnapshots states that the streams of ServeSnapshot use TLS, which does not hide sizes. Chunks are then not compressed.
+	EncryptsSnapshots bool
 	// FlushInterval is the mean time for which an applied batch is not durable.
 	FlushInterval time.Duration
 	// OpenTableCount bounds the tables and row files that stay open between reads. A value near the minimum is exceeded by up to 4.
@@ -111,6 +113,7 @@ type Storage struct {
 	inventory          *inventory.Inventory
 	lock               io.Closer
 	pulledRecordsBound atomic.Uint64
+	lastSample         atomic.Pointer[space.Sample] // Of checkSpace, less the unflushed rows.
 	spaceMonitor       sync.WaitGroup
 	closeOnce          sync.Once
 	closeErr           error

@@ -374,7 +374,6 @@ func TestDeletingTheNewestKeysEndsLowSpace(t *testing.T) {
 	disk, err := faultfs.NewLimited(vfs.NewMem(), testDirectory, 64<<20)
 	require.NoError(t, err)
 	options := newCollectingOptions(disk)
-	// The unused end of a file counts as garbage. Smaller files have so much of it that a full disk copies them without end.
 	options.minGarbageBytes = 5 << 20
 	storage := openTestStorage(t, options)
 	defer time.AfterFunc(4*time.Minute, storage.CancelSpaceWaits).Stop()

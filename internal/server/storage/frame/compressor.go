@@ -19,7 +19,7 @@ type Compressor struct {
 func (c *Compressor) AppendBlock(buffer, data []byte) []byte {
 	if c.skippedBytes > 0 && len(data) > 0 {
 		c.skippedBytes = max(0, c.skippedBytes-len(data))
-		return appendUncompressed(buffer, data)
+		return AppendUncompressed(buffer, data)
 	}
 	extended := AppendCompressed(buffer, data)
 	if 3*(len(extended)-len(buffer)) > 2*len(data) {
@@ -53,8 +53,8 @@ func AppendCompressed(buffer, data []byte) []byte {
 	return buffer[:len(buffer)+len(s2.Encode(buffer[len(buffer):cap(buffer)], data))]
 }
 
-// appendUncompressed appends an S2 block of one literal. data must not be empty.
-func appendUncompressed(buffer, data []byte) []byte {
+// AppendUncompressed appends an S2 block of one literal. data must not be empty.
+func AppendUncompressed(buffer, data []byte) []byte {
 	const longLiteralTag = 63 << 2 // Followed by the length less one, in 4 bytes.
 	buffer = append(binary.AppendUvarint(buffer, uint64(len(data))), longLiteralTag)
 	return append(binary.LittleEndian.AppendUint32(buffer, uint32(len(data)-1)), data...)

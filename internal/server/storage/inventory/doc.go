@@ -25,5 +25,5 @@
 //
 // A missing INVENTORY, as in a directory of an earlier release, is written from the files that exist. An earlier release may run until the
 // first flush of this one, so the list of segments binds only from then on. One that is started later refuses the store, but may first
-// replace unused segments; delete INVENTORY then.
+// replace unused segments; the error then names the removal markers to create.
 package inventory

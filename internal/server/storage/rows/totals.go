@@ -5,10 +5,13 @@ type Totals struct {
 	FileCount int64
 	// These follow the page boundaries that replaced rows have crossed.
 	LiveBytes, GarbageBytes int64
-	FinishedGarbageBytes    int64
+	FinishedGarbageBytes    int64 // See getReclaimableBytes.
 	// These also follow the number of replaced rows, where that suggests more garbage.
 	TalliedLiveBytes, TalliedFinishedGarbageBytes int64
 }
+
+// getReclaimableBytes returns the whole pages among the garbage of one file. A copy of its rows would have an unused end too.
+func getReclaimableBytes(garbageBytes int64) int64 { return garbageBytes / PageBytes * PageBytes }
 
 // addFile adds the share of file, multiplied by sign.
 func (t *Totals) addFile(file *File, sign int64) {
@@ -22,8 +25,8 @@ func (t *Totals) addFile(file *File, sign int64) {
 	t.GarbageBytes += sign * garbageBytes
 	t.TalliedLiveBytes += sign * (totalBytes - talliedBytes)
 	if file.state == fileFinished {
-		t.FinishedGarbageBytes += sign * garbageBytes
-		t.TalliedFinishedGarbageBytes += sign * talliedBytes
+		t.FinishedGarbageBytes += sign * getReclaimableBytes(garbageBytes)
+		t.TalliedFinishedGarbageBytes += sign * getReclaimableBytes(talliedBytes)
 	}
 }
 

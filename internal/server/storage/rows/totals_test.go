@@ -43,8 +43,8 @@ func TestTotalsEqualTheSumsOverAllFiles(t *testing.T) {
 				talliedBytes := max(usage.TotalBytes-usage.Tally.estimateLiveBytes(), usage.GarbageBytes)
 				expected.FileCount++
 				if expected.TalliedLiveBytes += usage.TotalBytes - talliedBytes; usage.IsFinished {
-					expected.FinishedGarbageBytes += usage.GarbageBytes
-					expected.TalliedFinishedGarbageBytes += talliedBytes
+					expected.FinishedGarbageBytes += SumReclaimableBytes([]*Usage{usage})
+					expected.TalliedFinishedGarbageBytes += getReclaimableBytes(talliedBytes)
 				}
 			}
 			expected.LiveBytes, expected.GarbageBytes = SumUsage(files.ListUsage())

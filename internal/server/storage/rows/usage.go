@@ -70,6 +70,14 @@ func SumUsage(usages []*Usage) (liveBytes, garbageBytes int64) {
 	return liveBytes, garbageBytes
 }
 
+// SumReclaimableBytes returns the share of finished files in Totals.FinishedGarbageBytes.
+func SumReclaimableBytes(usages []*Usage) (byteCount int64) {
+	for _, usage := range usages {
+		byteCount += getReclaimableBytes(usage.GarbageBytes)
+	}
+	return byteCount
+}
+
 // CheckHasGarbage compares a finished file's rows, whose size is in its last page, with those that a collection has counted.
 func (r *Files) CheckHasGarbage(usage *Usage) (bool, error) {
 	if usage.LiveRowBytes == 0 { // It is retired.

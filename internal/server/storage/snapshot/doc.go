@@ -6,9 +6,10 @@
 //     moment. If none can cut within 10 s, as in a group without a quorum, one peer serves its applied slot instead.
 //  2. The first peer to answer divides the keys into ranges of up to 64 MiB, or into 2,048 ranges above 128 GiB. A range with a large shard
 //     can exceed that.
-//  3. Several streams per peer take ranges from one queue, in S2 chunks of 1 MiB. The receiver writes each range to row files and ingests
-//     it into a Pebble database in incoming/, after verifying it in parts of up to 64 MiB. After a failure it ingests part by part. A copy
-//     resumes after the last key of each range, also after a restart, which deletes the rows that were not ingested.
+//  3. Several streams per peer take ranges from one queue, in chunks of 1 MiB, compressed without TLS. The receiver writes each
+//     range to row files and ingests it into a Pebble database in incoming/, after verifying it in parts of up to 64 MiB. After a failure
+//     it ingests part by part. A copy resumes after the last key of each range, also after a restart, which deletes the rows that were not
+//     ingested.
 //  4. One peer sends what differs between replicas: the records that it still needs, their deferred attempts, and the metadata.
 //
 // For each part, the receiver asks a second peer for the xxHash64 of the same rows and unexpired results at the same cut:

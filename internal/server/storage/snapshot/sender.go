@@ -57,9 +57,11 @@ type Sender struct {
 	// Flow paces the chunks of all streams, and HashFlow those that are only hashed.
 	Flow, HashFlow *pacing.Flow
 	ChunkBytes     int
-	Logger         *slog.Logger
-	Peer           int
-	Stream         io.ReadWriter
+	// OmitsCompression keeps the size of a chunk from showing whether its rows hold the same bytes.
+	OmitsCompression bool
+	Logger           *slog.Logger
+	Peer             int
+	Stream           io.ReadWriter
 
 	ctx        context.Context
 	compressor frame.Compressor
@@ -238,7 +240,11 @@ func (w *Sender) sendChunk(export *snapshotExport, chunk []byte) error {
 	if _, err := w.Leases.useExport(w.Peer, export.id); err != nil {
 		return err
 	}
-	w.frame = frame.Finish(w.compressor.AppendBlock(frame.Start(w.frame), chunk), 0)
+	appendBlock := w.compressor.AppendBlock
+	if w.OmitsCompression {
+		appendBlock = frame.AppendUncompressed
+	}
+	w.frame = frame.Finish(appendBlock(frame.Start(w.frame), chunk), 0)
 	for piece := range slices.Chunk(w.frame, max(len(w.frame)*pacedBytes/len(chunk), 1)) {
 		if err := w.Flow.WaitForBytes(w.ctx, len(piece)*len(chunk)/len(w.frame)); err != nil {
 			return err

@@ -2,6 +2,7 @@ package space
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -79,4 +80,26 @@ func TestDiskOfUnknownSizeHasRoom(t *testing.T) {
 		require.True(t, budget.TryReserve(budget.NewSample(0, 0), writer, 1<<50))
 	}
 	require.False(t, budget.UpdateState(Sample{}, 1<<50))
+}
+
+// Deletions that free nothing run at the permitted rate, which a coordinator learns a second late.
+func TestResultsOfDeletionsNeverFillTheDiskAndNeverStop(t *testing.T) {
+	const lifetimeSeconds = 320
+	for totalBytes := int64(64 << 20); totalBytes <= 64<<40; totalBytes *= 4 {
+		sample := Sample{TotalBytes: totalBytes}
+		for _, initialBytes := range []int64{2*sample.GetLowSpaceBytes() - 1, sample.GetLowSpaceBytes(), sample.GetHeadroomBytes() / 8} {
+			sample.AvailableBytes = initialBytes
+			rates := []int64{0}
+			for second := range 3 * lifetimeSeconds {
+				rates = append(rates, sample.GetDeletionRate(lifetimeSeconds*time.Second))
+				if sample.AvailableBytes -= rates[second]; second >= lifetimeSeconds {
+					sample.AvailableBytes += rates[second-lifetimeSeconds]
+				}
+				require.GreaterOrEqual(t, sample.AvailableBytes, min(sample.GetFloorBytes(Flush)*9/10, initialBytes/2))
+				require.Greater(t, rates[second+1], initialBytes/100/lifetimeSeconds)
+			}
+		}
+		sample.AvailableBytes = 2 * sample.GetLowSpaceBytes()
+		require.Zero(t, sample.GetDeletionRate(lifetimeSeconds*time.Second))
+	}
 }

@@ -4,6 +4,7 @@ package space
 import (
 	"cmp"
 	"math"
+	"time"
 )
 
 const (
@@ -17,6 +18,9 @@ const (
 	MaxRowFileBytes = 1 << 30
 	// A file is closed at 1/TargetRowFileCount of the size of all files, so that most of them can stay open.
 	TargetRowFileCount = 1024
+
+	// deletionFillTime is several times the delay with which a coordinator learns the effect of its calls on a disk.
+	deletionFillTime = 4 * time.Second
 
 	unlimitedBytes = math.MaxInt64 / 2
 )
@@ -92,6 +96,16 @@ func (s Sample) GetRoom(writer Writer) int64 {
 	return roomBytes
 }
 
+// GetSnapshotFloorBytes returns the free space that a snapshot of totalBytes leaves. It suffices to collect the largest row file of that.
+func (s Sample) GetSnapshotFloorBytes(totalBytes int64) int64 {
+	return max(s.GetFloorBytes(Snapshot), (lowSpaceRowFileCount/2+1)*min(totalBytes/TargetRowFileCount, MaxRowFileBytes))
+}
+
+// GetSnapshotRoom is GetRoom with the floor of GetSnapshotFloorBytes.
+func (s Sample) GetSnapshotRoom(totalBytes int64) int64 {
+	return s.GetRoom(Snapshot) + s.GetFloorBytes(Snapshot) - s.GetSnapshotFloorBytes(totalBytes)
+}
+
 // IsReserving reports whether writer holds a reservation.
 func (s Sample) IsReserving(writer Writer) bool { return s.reservedBytes[writer] > 0 }
 
@@ -102,6 +116,18 @@ func (s Sample) GetFlushBytes() int64 { return cmp.Or(s.GetHeadroomBytes(), MaxH
 // GetShortage returns how many bytes must be freed whatever the retention. That begins before the disk is low on space.
 func (s Sample) GetShortage() int64 {
 	return s.GetLowSpaceBytes() + s.GetHeadroomBytes()/4 - s.AvailableBytes
+}
+
+// GetDeletionRate returns the bytes per second that the stored results of deletions may take, or 0 without a limit. Nothing frees those
+// for resultLifetime, and a result can exceed the row that it deletes. They may take the free space quickly down to a quarter of the
+// headroom above the floor of flushes, and that quarter evenly over their lifetime, so that deletions never stop.
+func (s Sample) GetDeletionRate(resultLifetime time.Duration) int64 {
+	if s.TotalBytes == 0 || s.AvailableBytes >= 2*s.GetLowSpaceBytes() {
+		return 0
+	}
+	headroomBytes := s.GetHeadroomBytes()
+	excessBytes, reservedBytes := max(s.AvailableBytes-headroomBytes*3/4, 0), min(headroomBytes/4, s.AvailableBytes/2)
+	return max(int64(float64(excessBytes)/deletionFillTime.Seconds()+float64(reservedBytes)/resultLifetime.Seconds()), 1)
 }
 
 // GetPinLimit returns the size of the replaced rows that an idle view may keep on a disk in the state Low.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -119,7 +120,7 @@ func (p *segmentPool) openFiles() error {
 	if err := p.disk.CheckFileSizes(p.inventory.ListRequiredFiles()); err != nil {
 		if errors.Is(err, fs.ErrNotExist) && len(p.segments) > 0 {
 			err = fmt.Errorf("%w. An earlier release deletes unused segments before it refuses this directory, which damages no data. "+
-				"Only if one was started here since the last run, keep the directory and delete %s", err, p.inventory.GetPath())
+				"Only if one was started here since the last run, keep the directory and create these empty files: %s", err, strings.Join(p.listMissingMarkers(names), " "))
 		}
 		return fmt.Errorf("a vote log segment is damaged or missing: %w", err)
 	}
@@ -131,6 +132,17 @@ func (p *segmentPool) openFiles() error {
 	}
 	_, err = p.createSegment()
 	return err
+}
+
+// listMissingMarkers returns the paths of the removal markers that would permit a start with only the files in names.
+// The start then still refuses a log that lacks a retained chunk, or ends before the sequence number in the inventory.
+func (p *segmentPool) listMissingMarkers(names []string) (paths []string) {
+	for _, name := range slices.Sorted(maps.Keys(p.inventory.GetContents().LogSegments)) {
+		if !slices.Contains(names, name) {
+			paths = append(paths, p.disk.PathJoin(p.directory, name+inventory.RemovalMarkerSuffix))
+		}
+	}
+	return paths
 }
 
 func (p *segmentPool) openSegment(path string, salt uint32) (*logSegment, error) {
