@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -64,6 +65,8 @@ type admission struct {
 	frontiers  []frontierSample // By group.
 	// outageWindow has no limit. It queues the calls that exceed the budget of an outage.
 	outageWindow window
+	deletions    []*deletionBudget    // By group.
+	lookups      protocol.TokenBucket // See lookUpIfLowOnSpace.
 	waiting      waitingCalls
 	// responses limits the calls with large responses, which thus cause no refusal of others.
 	responses       window
@@ -152,6 +155,7 @@ func (a *admission) addCall(pending *call) {
 }
 
 func (a *admission) removeCall(pending *call, isAnswered bool) {
+	settleResult(pending, pending.responseCost*costUnitBytes) // Without a result, the call may still have stored one.
 	a.releaseReads(pending)
 	a.visitWindows(&pending.plan, func(w *window, _ bool) {
 		if w.inFlight -= pending.cost; isAnswered {
@@ -162,6 +166,7 @@ func (a *admission) removeCall(pending *call, isAnswered bool) {
 
 // recordResponse follows the result of pending, which has size bytes.
 func (a *admission) recordResponse(pending *call, size int) {
+	settleResult(pending, size)
 	a.responses.completed[0] += size / costUnitBytes
 	a.responseSizes.recordResponse(pending.shape, size)
 }
@@ -201,6 +206,9 @@ func (c *Coordinator) findRefusal(pending *call, kind admissionKind) (full *wind
 	if c.exceedsOutageBudget(&pending.plan) {
 		full = &c.admission.outageWindow
 	}
+	if budget := c.findDeletionBudget(&pending.plan); budget != nil && !budget.hasRoom(kind) {
+		full = &budget.window
+	}
 	if err := c.findUnavailability(pending); err != nil {
 		return nil, err
 	}
@@ -224,8 +232,8 @@ func (c *Coordinator) findUnavailability(pending *call) (err *txn.Error) {
 			err = errPartitionBlocked
 		}
 	}
-	if index := slices.IndexFunc(pending.plan.Groups, c.context.View.IsLowOnSpace); index >= 0 && pending.plan.AddsData() {
-		err = newRefusal(txn.CodeUnavailable, fmt.Sprintf("the disks of replica group %d are nearly full, so it accepts only reads and deletions", pending.plan.Groups[index]), unavailableRetryAfter)
+	if pending.spaceRefusal == nil {
+		err = cmp.Or(c.findSpaceRefusal(&pending.plan), err)
 	}
 	if index := slices.IndexFunc(pending.plan.Groups, c.context.IsGroupBlocked); index >= 0 {
 		err = newRefusal(txn.CodeUnavailable, fmt.Sprintf("replica group %d has no reachable quorum or is backlogged", pending.plan.Groups[index]), unavailableRetryAfter)
@@ -238,11 +246,20 @@ func (c *Coordinator) findUnavailability(pending *call) (err *txn.Error) {
 	return err
 }
 
+// findSpaceRefusal returns the reason why plan may not add its data, or nil.
+func (c *Coordinator) findSpaceRefusal(plan *txn.Plan) *txn.Error {
+	if index := slices.IndexFunc(plan.Groups, c.context.View.IsLowOnSpace); index >= 0 && plan.AddsData() {
+		return newRefusal(txn.CodeUnavailable, fmt.Sprintf("the disks of replica group %d are nearly full, so it accepts only reads and deletions", plan.Groups[index]), unavailableRetryAfter)
+	}
+	return nil
+}
+
 // recordAdmission counts a call as in flight, or as refused with err.
 func (c *Coordinator) recordAdmission(pending *call, err *txn.Error) {
 	switch {
 	case err == nil:
 		c.admission.addCall(pending)
+		c.reserveResult(pending)
 		for _, group := range pending.plan.Groups {
 			c.admission.groups[group].demand.load++
 		}

@@ -68,6 +68,8 @@ type callState struct {
 	token                 any
 	placement             *topology.Placement // That of plan, or nil.
 	shape                 outputShape
+	deletionBudget        *deletionBudget // That in which it holds a reservation, or nil.
+	spaceRefusal          *txn.Error      // The error of a call that is a lookup for lack of space, if it finds no result.
 	cost, responseCost    int
 	hasLargeResponse      bool
 	submittedAt, deadline time.Duration
@@ -227,6 +229,7 @@ func (c *Coordinator) submitCall(submitted *txn.Call) {
 		token: submitted.Token, hedge: submitted.Hedge && !pending.plan.ReadOnly, cost: getCost(&pending.plan), hasResultMemory: submitted.HasResultMemory,
 		submittedAt: now, admittedAt: now, deadline: now + min(cmp.Or(submitted.Timeout, defaultTimeout), maxTimeout),
 	}
+	c.lookUpIfLowOnSpace(pending)
 	if submitted.IsBulk && !pending.plan.ReadOnly && (len(pending.plan.Groups) == 1 || pending.plan.IsImportBatch()) {
 		pending.isBulk, pending.cost = true, 0 // Its flow limits it, so it takes no share of the other calls' windows.
 	}
@@ -340,7 +343,7 @@ func (c *Coordinator) handleResult(answered attempt, result *wire.Result, remote
 	case txn.VerdictFrozen, txn.VerdictFenced:
 		c.handleRefusal(answered, result.Verdict)
 	case txn.VerdictIDReused:
-		c.finishCall(pending, txn.Reply{Err: c.newMismatchError(&pending.plan)})
+		c.finishCall(pending, txn.Reply{Err: c.newMismatchError(pending)})
 	case txn.VerdictExpired:
 		c.finishCall(pending, txn.Reply{Err: c.newExpiredError(pending.plan.ID)})
 	default:
@@ -355,7 +358,7 @@ func (c *Coordinator) answerCall(pending *call, result *wire.Result, headroom ti
 		return
 	}
 	if err != nil && result.Verdict == txn.VerdictDuplicate { // The legacy digests of two requests collide.
-		c.finishCall(pending, txn.Reply{Err: c.newMismatchError(&pending.plan)})
+		c.finishCall(pending, txn.Reply{Err: c.newMismatchError(pending)})
 		return
 	}
 	if err != nil {

@@ -13,6 +13,7 @@ func (c *Coordinator) HandleLayout() {
 	a, groupCount := &c.admission, c.context.Layout.GroupCount
 	for len(a.groups) < groupCount {
 		a.groups = append(a.groups, &window{limit: max(c.tuning.BaseWindow, minGroupWindow), refusal: errGroupOverloaded})
+		a.deletions = append(a.deletions, &deletionBudget{window: window{limit: noLimit, refusal: errDeletionsLimited}})
 	}
 	a.reservations.reservedBytes = topology.ExtendSlice(a.reservations.reservedBytes, groupCount, 0)
 	a.congestion = topology.ExtendSlice(slices.Clip(a.congestion), groupCount, protocol.UnknownCongestion) // It may be that of a View.

@@ -12,6 +12,9 @@ import (
 // node that has followed a step of cluster time that this one has missed, or while the wall clocks confirmed that time. Its attempts are
 // therefore lookups, and it is refused only if its home group has no result for it.
 
+// All coordinators together send lookupBytesPerSecond of lookups to groups that are low on space, because the vote log holds them until a flush.
+const lookupBytesPerSecond, lookupOverheadBytes = 256 << 10, 256
+
 // maxRequestLead bounds how long a stored result can outlast the request window.
 // It is generous because an ID made while cluster time was wrongly ahead must
 // still be retryable once that is corrected.
@@ -45,10 +48,19 @@ func (c *Coordinator) validateNewWrite(plan *txn.Plan) *txn.Error {
 	return c.findTimeRefusal(plan)
 }
 
+// lookUpIfLowOnSpace turns a new call that a full disk refuses into a lookup, within a rate, because it may be the retry of a committed write.
+func (c *Coordinator) lookUpIfLowOnSpace(pending *call) {
+	refusal, rate := c.findSpaceRefusal(&pending.plan), float64(lookupBytesPerSecond/max(c.context.View.CoordinatorCount, 1))
+	if refusal != nil && c.admission.lookups.Take(c.context.Now, pending.plan.Size+lookupOverheadBytes, rate, rate) {
+		pending.plan.IsLookup, pending.spaceRefusal = true, refusal
+	}
+}
+
 // newMismatchError returns the error of a call with txn.VerdictIDReused.
-func (c *Coordinator) newMismatchError(plan *txn.Plan) *txn.Error {
+func (c *Coordinator) newMismatchError(pending *call) *txn.Error {
+	plan := &pending.plan
 	if plan.IsLookup {
-		return cmp.Or(c.validateNewWrite(plan), errClockStepped)
+		return cmp.Or(c.validateNewWrite(plan), pending.spaceRefusal, errClockStepped)
 	}
 	return &txn.Error{Code: txn.CodeIDReused, Message: fmt.Sprintf("request ID %v belongs to a different request", plan.ID)}
 }

@@ -71,3 +71,24 @@ func TestDuplicateWithTheResultOfAnotherRequestIsIDReused(t *testing.T) {
 	h.receiveResult(0, stored)
 	h.requireError(txn.CodeIDReused)
 }
+
+func TestRetryOfACommittedWriteIsAnsweredWhileAGroupIsLowOnSpace(t *testing.T) {
+	h := newHarness(t)
+	h.setLowOnSpace(otherGroup)
+	request := h.newRequest(txn.Add)
+	h.submitCall(txn.Call{Request: request})
+	h.sendLookupMiss(h.takeAttempt())
+	require.Contains(t, h.requireError(txn.CodeUnavailable).Err.Message, "nearly full")
+
+	h.submitCall(txn.Call{Request: request})
+	stored := newResult(h.takeAttempt().Ref, protocoltest.NewPlan(layout, request))
+	stored.Verdict = txn.VerdictDuplicate
+	h.receiveResult(0, stored)
+	require.True(t, h.takeReply().Result.IsCommitted())
+
+	large := h.newRequest(txn.Put)
+	large.Operations[0].Value = make([]byte, txn.MaxValueBytes)
+	require.True(t, h.isRequestAdmitted(large))
+	require.False(t, h.isRequestAdmitted(h.newRequest(txn.Add)), "the lookups have exceeded their rate")
+	h.requireError(txn.CodeUnavailable)
+}

@@ -1,0 +1,81 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// A group that is low on space still accepts deletions. Each stores a result for the request window, which can exceed the rows
+// that it frees, and nothing can expire on a disk without a free block. So the results are limited to wire.GroupStatus.DeletionRate.
+
+const (
+	// resultOverheadBytes is about what a stored result takes beyond its data: its key, digests, position and version.
+	resultOverheadBytes = 112
+	// deletionBurst is the time for which an unused rate accumulates.
+	deletionBurst = 2 * time.Second
+	// version5ResultBytes is what the results of one request window may take on a disk of unknown size that is low on space.
+	version5ResultBytes = 6 << 20
+)
+
+var errDeletionsLimited = newRefusal(txn.CodeOverloaded,
+	"the disks of a replica group are nearly full, and limit the rate of deletions; many keys per transaction, without gets, need the least space", unavailableRetryAfter)
+
+// deletionBudget is this coordinator's token bucket for the results of deletions in one home group.
+type deletionBudget struct {
+	window        window // It has no limit, and queues the calls that exceed the budget.
+	balanceBytes  float64
+	reservedBytes int // The largest results that the calls in flight can have.
+	refilledAt    time.Duration
+}
+
+// getDeletionRate returns the bytes per second of all coordinators, or 0 without a limit.
+func (c *Coordinator) getDeletionRate(group int) float64 {
+	view := c.context.View
+	if view.IsLowOnSpace(group) && view.GetActiveVersion() < wire.Version6 {
+		return version5ResultBytes / c.context.RequestWindow.Seconds()
+	}
+	return float64(view.Groups[group].DeletionRate)
+}
+
+// findDeletionBudget returns the current budget that limits plan, or nil.
+func (c *Coordinator) findDeletionBudget(plan *txn.Plan) *deletionBudget {
+	group := plan.Groups[0]
+	rate := c.getDeletionRate(group)
+	if rate == 0 || plan.ReadOnly || plan.Transfer != nil || plan.AddsData() || plan.IsSystemOnly() {
+		return nil
+	}
+	budget, now := c.admission.deletions[group], c.context.Now
+	rate /= float64(c.getShareCount(group))
+	budget.balanceBytes = min(budget.balanceBytes+rate*(now-budget.refilledAt).Seconds(), rate*deletionBurst.Seconds())
+	budget.refilledAt = now
+	return budget
+}
+
+// hasRoom admits one call of any size while the balance is positive. Its result may leave a debt.
+func (b *deletionBudget) hasRoom(kind admissionKind) bool {
+	return float64(b.reservedBytes) < b.balanceBytes && (kind != admissionNew || len(b.window.queue.calls) == 0)
+}
+
+// reserveResult follows the admission of pending.
+func (c *Coordinator) reserveResult(pending *call) {
+	if budget := c.findDeletionBudget(&pending.plan); budget != nil {
+		pending.deletionBudget = budget
+		budget.reservedBytes += getMaxResultBytes(pending)
+	}
+}
+
+// getMaxResultBytes counts the outputs at their limits, because one burst of large results would precede any estimate.
+func getMaxResultBytes(pending *call) int {
+	return resultOverheadBytes + min(len(pending.plan.Operations)+pending.shape.count*txn.MaxValueBytes, txn.MaxWriteResponseBytes)
+}
+
+// settleResult ends the reservation of pending, if it has one, and charges a result with dataBytes.
+func settleResult(pending *call, dataBytes int) {
+	if budget := pending.deletionBudget; budget != nil {
+		budget.reservedBytes -= getMaxResultBytes(pending)
+		budget.balanceBytes -= float64(resultOverheadBytes + dataBytes)
+		pending.deletionBudget = nil
+	}
+}

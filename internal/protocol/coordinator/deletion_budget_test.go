@@ -1,0 +1,72 @@
+package coordinator_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+func (h *harness) setLowOnSpace(group int) { h.context.View.Groups[group].LowSpaceSlot = math.MaxInt64 }
+
+// runDeletions submits a deletion every millisecond, answers all attempts, and returns the number of commits.
+func (h *harness) runDeletions(duration time.Duration) (commitCount int) {
+	for range duration / time.Millisecond {
+		h.submitCall(txn.Call{Request: h.newRequest(txn.Delete)})
+		h.runTick()
+		for len(h.attempts) > 0 {
+			h.sendResult(h.takeAttempt())
+		}
+		for len(h.replies) > 0 {
+			if reply := h.takeReply(); reply.Err == nil {
+				commitCount++
+			} else {
+				require.Equal(h.t, txn.CodeOverloaded, reply.Err.Code)
+				require.Contains(h.t, reply.Err.Message, "nearly full")
+			}
+		}
+	}
+	return commitCount
+}
+
+func TestDeletionsFollowTheRateOfTheirHomeGroup(t *testing.T) {
+	const resultBytes = 120
+	h := newHarness(t)
+	h.context.View.Groups[otherGroup].DeletionRate = 1
+	require.Greater(t, h.runDeletions(time.Second), 900)
+
+	h.context.View.Groups[homeGroup].DeletionRate = 100 * resultBytes
+	h.runDeletions(2 * time.Second)
+	for range 3 {
+		require.InDelta(t, 300, h.runDeletions(3*time.Second), 45)
+	}
+	require.True(t, h.isRequestAdmitted(h.newRequest(txn.Get)))
+
+	h.context.View.Groups[homeGroup].DeletionRate = 0
+	require.Greater(t, h.runDeletions(time.Second), 900)
+}
+
+func TestVersion5LimitsTheDeletionsOfAGroupThatIsLowOnSpace(t *testing.T) {
+	h := newHarness(t)
+	h.context.RequestWindow = 5 * time.Minute
+	h.setLowOnSpace(homeGroup)
+	h.runDeletions(2 * time.Second)
+	require.InDelta(t, 500, h.runDeletions(3*time.Second), 100)
+}
+
+func TestDeletionThatReadsReservesItsLargestResult(t *testing.T) {
+	h := newHarness(t)
+	h.context.View.Groups[homeGroup].DeletionRate = txn.MaxValueBytes
+	h.runFor(time.Minute)
+	for range 10 {
+		h.submitCall(txn.Call{Request: &txn.Request{ID: h.newRequest(txn.Get).ID, Operations: []txn.Operation{{Kind: txn.Get, Key: homeKey}, {Kind: txn.Delete, Key: homeKey}}}})
+	}
+	require.Equal(t, 2, h.getAdmittedCount())
+	for range 10 {
+		h.sendResult(h.takeAttempt())
+		require.Nil(t, h.takeReply().Err)
+	}
+}
