@@ -11,6 +11,6 @@ Two more kinds of data could abort every move, and were found in the code:
 - The halves of a transfer that exceeded the read limit counted as failed. At a low rate, the wait for their turn exceeded the abort timeout. They now wait like any other keys.
 - A listing of stored results read their values without a bound, within a timeout of 5 s. A page now ends after 32 MiB.
 
-**Cost.** None measured. The case's change takes 13 s.
+**Cost.** None measured. The change took 13 and 15 s on a busy host, and 18 s with incompressible values.
 
 **Tests.** `placement.TestCopyFollowsItsRateWhateverTheCompressionOfItsValues` and `storage.TestListingOfLargeResultsEndsItsPageEarly`.

@@ -144,6 +144,7 @@ func (m *modelMover) advanceMove(request *txn.Request, now time.Duration) {
 	switch index := slices.IndexFunc(candidates, func(transfer txn.Transfer) bool { return len(transfer.Keys) > 0 }); {
 	case index >= 0:
 		request.Transfer = &candidates[index]
+		request.Transfer.IsOneWay = move.EndAfterSlot == 0 && m.random.IntN(2) == 0
 		request.Transfer.Keys = request.Transfer.Keys[:min(len(request.Transfer.Keys), pickOne(m.random, 2, 6, 100))]
 	case move.EndAfterSlot == 0:
 		m.changeMap(func(next *clusterv1.ShardMap) { next.Move.CopiedSlot, next.Move.EndAfterSlot = slot, announcedSlot })
@@ -176,7 +177,7 @@ func (m *modelMover) runTransfer(attempt *decidedAttempt) {
 		return owner != transfer.Source || mirror != transfer.Destination
 	})
 	switch {
-	case !attempt.isIncluded(transfer.Source):
+	case !attempt.isIncluded(attempt.plan.Groups[0]):
 		attempt.verdict = txn.VerdictExcluded
 	case attempt.Slot.GetEndTime()-id.GetCreationTime() > requestWindow:
 		attempt.verdict = txn.VerdictExpired
@@ -189,7 +190,9 @@ func (m *modelMover) runTransfer(attempt *decidedAttempt) {
 		attempt.verdict = txn.VerdictWrongOwner
 	default:
 		m.isEvaluated[id] = true
-		m.eventCounts[fmt.Sprint("transfer ", transfer.Kind)]++
+		if m.eventCounts[fmt.Sprint("transfer ", transfer.Kind)]++; transfer.IsOneWay {
+			m.eventCounts[fmt.Sprint("one-way transfer ", transfer.Kind)]++
+		}
 		for _, key := range transfer.Keys {
 			written, isHeld := groupRow{Row: txn.Row{Key: key}, group: transfer.Source}, false
 			if transfer.Kind != txn.DropRows {
@@ -289,6 +292,7 @@ func TestMovesMatchSerialModel(t *testing.T) {
 	t.Log(eventCounts)
 	for _, event := range []string{
 		"ended move", "aborted move", "wrong owner", "refused transfer", "transfer 1", "transfer 2", "transfer 3", "result in groups 2", "attempts_duplicate",
+		"one-way transfer 1", "one-way transfer 2",
 		"attempts_evicted", "attempts_unloaded", "attempts_from_effects", "reports_derived", "restart with deferred attempts", "snapshot",
 	} {
 		require.Positive(t, eventCounts[event], "no seed reaches %q", event)
