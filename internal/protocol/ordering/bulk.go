@@ -43,6 +43,9 @@ func (b *bulkLoad) recordBatch(c *protocol.Context, batch *wire.Batch, keyCount 
 
 func (b *bulkLoad) recordProgress(c *protocol.Context, progress *wire.Progress) {
 	b.lag = c.ClusterTime - progress.Awaited.GetEndTime() - c.View.GetDecisionDelay()
+	if !hasHealthyFastQuorum(c) { // Each decision takes a second hop, which no smaller window would shorten.
+		b.lag -= c.View.GetDecisionDelay()
+	}
 	b.unapplied = slices.DeleteFunc(b.unapplied, func(batch bulkBatch) bool {
 		isApplied := batch.slot <= progress.Applied
 		if isApplied {
@@ -50,6 +53,16 @@ func (b *bulkLoad) recordProgress(c *protocol.Context, progress *wire.Progress) 
 		}
 		return isApplied
 	})
+}
+
+func hasHealthyFastQuorum(c *protocol.Context) bool {
+	healthyCount := 0
+	for region := range c.Layout.RegionCount {
+		if c.HasHealthyReplica(c.Group, 1<<region) {
+			healthyCount++
+		}
+	}
+	return healthyCount >= newQuorums(c.Layout.RegionCount).fast
 }
 
 // getBulkLoadPercent returns wire.BulkAck.LoadPercent. While it yields, a stall of the store at 100

@@ -2,6 +2,7 @@ package ordering
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,4 +27,20 @@ func TestBulkLoadYieldsOnlyWhileOrdinaryBatchesArrive(t *testing.T) {
 	require.EqualValues(t, 200, r.getBulkLoadPercent())
 	protocoltest.AdvanceTime(c, yieldDuration)
 	require.Zero(t, r.getBulkLoadPercent())
+}
+
+func TestBulkLoadOmitsTheSecondHopOfAGroupWithoutAFastQuorum(t *testing.T) {
+	const roundTrip = 200 * time.Millisecond
+	c := protocoltest.NewContext(protocoltest.NewLayout(3, 1), 0)
+	c.View.RoundTrips[1], c.View.RoundTrips[2] = roundTrip, roundTrip
+	r := &Replica{context: c}
+	r.bulk.recordBatch(c, &wire.Batch{}, 0)
+	measureLoad := func(age time.Duration) uint8 {
+		r.bulk.recordProgress(c, &wire.Progress{Awaited: state.GetEndedSlot(c.ClusterTime - age)})
+		return r.getBulkLoadPercent()
+	}
+	require.EqualValues(t, 250, measureLoad(roundTrip))
+	c.View.Health[2] = wire.Silent
+	require.Zero(t, measureLoad(roundTrip))
+	require.EqualValues(t, 100, measureLoad(roundTrip+maxYieldingLag))
 }

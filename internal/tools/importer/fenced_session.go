@@ -63,7 +63,7 @@ func (s *FencedSession) Commit(ctx context.Context, batch *client.Txn) (*client.
 		if err == nil {
 			result, err = s.runAttempt(ctx, transaction)
 		}
-		stallTime := min(s.window.releaseSlot(request, sentAt, err == nil), time.Since(startedAt))
+		stallTime := min(s.window.releaseSlot(request, sentAt, result), time.Since(startedAt))
 		failure, isClientError := errors.AsType[*client.Error](err)
 		switch {
 		case err == nil && result.IsCommitted():

@@ -75,7 +75,7 @@ func (s *Session) Commit(ctx context.Context, transaction *client.Txn) (*client.
 		if err == nil {
 			result, err = s.commitOnce(context.WithoutCancel(ctx), transaction, !isRetry)
 		}
-		stallTime := min(s.window.releaseSlot(request, sentAt, err == nil), time.Since(started))
+		stallTime := min(s.window.releaseSlot(request, sentAt, result), time.Since(started))
 		if err == nil && !result.IsCommitted() {
 			return nil, errors.New(transaction.DescribeFailure(result))
 		}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/forestamp/forestamp/client"
 )
 
 // The sizes are in slots. A request takes one for each maxBatchBytes, rounded to a multiple of minWindowSize.
@@ -12,7 +14,8 @@ const (
 	minWindowSize = 1.0 / 16
 	// initialWindowSize takes half of attemptTimeout at the slowest upload rate that a node accepts.
 	initialWindowSize = 4
-	// maxQueueingDelay is the latency above the lowest at which the window shrinks.
+	// maxQueueingDelay is the latency above the lowest at which the window shrinks. Both omit the headroom of the stamp, which is
+	// about a second longer for an idle group. A smaller window would only leave more groups idle.
 	maxQueueingDelay = 600 * time.Millisecond
 	// maxAttemptLatency shrinks a window of any size, because attempts that share a link would all time out together.
 	maxAttemptLatency = attemptTimeout / 4
@@ -119,21 +122,24 @@ func (w *window) admitRequests() {
 	}
 }
 
-// releaseSlot ends an attempt and returns the time since any request succeeded.
-func (w *window) releaseSlot(request *windowRequest, sentAt time.Time, succeeded bool) time.Duration {
+// releaseSlot ends an attempt, whose result is nil after an error, and returns the time since any request succeeded.
+func (w *window) releaseSlot(request *windowRequest, sentAt time.Time, result *client.Result) time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	latency, slotCount := time.Since(sentAt), request.slotCount
 	minQueuedSize := initialWindowSize * min(slotCount, 1) // Queueing delay alone shrinks the window no further.
+	succeeded, queueingDelay := result != nil, time.Duration(0)
 	if succeeded {
-		w.minLatency, w.lastSuccessAt = min(w.minLatency, latency), time.Now()
+		netLatency := max(latency-result.Trace.Headroom, 0) // The result may be that of an earlier attempt.
+		w.minLatency, w.lastSuccessAt = min(w.minLatency, netLatency), time.Now()
+		queueingDelay = netLatency - w.minLatency
 	}
 	switch {
 	case !succeeded && latency > maxAttemptLatency: // Only a few rounds of timeouts fit in defaultStallTimeout, so each quarters what is in use.
 		w.size = max(min(w.size, w.peakCount)-slotCount*3/4, minWindowSize)
 	case !succeeded || latency > maxAttemptLatency:
 		w.size = max(w.size-slotCount/2, minWindowSize)
-	case latency-w.minLatency > maxQueueingDelay && w.size >= minQueuedSize:
+	case queueingDelay > maxQueueingDelay && w.size >= minQueuedSize:
 		w.size = max(w.size-slotCount/2, minQueuedSize)
 	default:
 		w.size = min(w.size+slotCount, max(w.size, 2*w.peakCount))

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/client"
 )
 
 func TestWindowFollowsLatencyAndRefusals(t *testing.T) {
@@ -18,8 +20,12 @@ func TestWindowFollowsLatencyAndRefusals(t *testing.T) {
 				w.acquireSlot(requests[index])
 			}
 			time.Sleep(latency)
+			var result *client.Result
+			if succeeded {
+				result = new(client.Result)
+			}
 			for _, request := range requests {
-				stallTime = w.releaseSlot(request, sentAt, succeeded)
+				stallTime = w.releaseSlot(request, sentAt, result)
 				w.removeRequest(request)
 			}
 			return stallTime
@@ -43,5 +49,26 @@ func TestWindowFollowsLatencyAndRefusals(t *testing.T) {
 		}
 		require.Equal(t, 10*time.Second, runRoundTrip(time.Second, false))
 		require.EqualValues(t, minWindowSize, w.size)
+	})
+}
+
+// The first batch for an idle group is stamped over a second ahead.
+func TestWindowTakesNoHeadroomForAQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const decisionDelay = 100 * time.Millisecond
+		w := newWindow()
+		for round, headroom := range []time.Duration{100 * time.Millisecond, 1200 * time.Millisecond, 1200 * time.Millisecond} {
+			requests, sentAt := make([]*windowRequest, int(w.size)), time.Now()
+			for index := range requests {
+				requests[index] = w.addRequest(maxBatchBytes)
+				w.acquireSlot(requests[index])
+			}
+			time.Sleep(headroom + decisionDelay)
+			for _, request := range requests {
+				w.releaseSlot(request, sentAt, &client.Result{Trace: client.Trace{Headroom: headroom}})
+				w.removeRequest(request)
+			}
+			require.EqualValues(t, 2*initialWindowSize<<round, w.size)
+		}
 	})
 }
