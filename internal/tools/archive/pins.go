@@ -70,6 +70,8 @@ func (p *Pin) Stop() { p.stopRenewal() }
 // RemoveOwnFiles is Stop for a run that has loaded nothing. The pins of other runs remain.
 func (p *Pin) RemoveOwnFiles(ctx context.Context) error {
 	p.Stop()
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout) // An interrupted restore must not wait for an outage of the storage.
+	defer cancel()
 	return removeFiles(ctx, p.getPinPath(""), p.names)
 }
 

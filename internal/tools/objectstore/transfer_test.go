@@ -106,7 +106,7 @@ func TestUploadRepeatsOnlyTheFailedRequest(t *testing.T) {
 				storage.serveRequest(&faultyWriter{writer, 0, fail}, request)
 			}
 		}
-		data := createRandomBytes(streamPartBytes + 100)
+		data := createRandomBytes(smallPartBytes + 100)
 		for _, size := range []int{100, len(data)} {
 			for name, write := range map[string]func(context.Context, string, []byte) error{"file": WriteFile, "stream": streamBytes} {
 				path := fmt.Sprint(testPath, name, size)
@@ -162,7 +162,7 @@ func TestSlowTransfersAndPausedReadersAreNoStalls(t *testing.T) {
 }
 
 func TestOperationsEndInAnOutageAndWhenCanceled(t *testing.T) {
-	large := make([]byte, 2*streamPartBytes+1)
+	large := make([]byte, 2*smallPartBytes+1)
 	for name, operation := range map[string]func(context.Context) error{
 		"read":   func(ctx context.Context) error { _, err := ReadFile(ctx, testPath); return err },
 		"list":   func(ctx context.Context) error { _, err := ListNames(ctx, testPath); return err },
@@ -228,7 +228,7 @@ func TestOnlyTransientErrorsAreRepeated(t *testing.T) {
 func TestStreamsShareTheirBuffersAndLeaveNoParts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const streamCount = 3
-		storage, part := startPipeStorage(t, nil), make([]byte, streamPartBytes)
+		storage, part := startPipeStorage(t, nil), make([]byte, smallPartBytes)
 		storage.intercept = func(writer http.ResponseWriter, request *http.Request) {
 			if request.Method == http.MethodPut {
 				<-storage.done
@@ -264,12 +264,37 @@ func TestStreamsShareTheirBuffersAndLeaveNoParts(t *testing.T) {
 func TestStreamsToGoogleStorageHaveALengthAndAChecksum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		startPipeStorage(t, map[string]string{"AWS_ENDPOINT_URL_S3": "https://storage.googleapis.com"})
-		data := createRandomBytes(streamPartBytes + 1)
-		for _, size := range []int{0, 1, streamPartBytes, len(data)} {
+		data := createRandomBytes(smallPartBytes + 1)
+		for _, size := range []int{0, 1, smallPartBytes, len(data)} {
 			require.NoError(t, streamBytes(t.Context(), testPath, data[:size]))
 			actual, err := ReadFile(t.Context(), testPath)
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(data[:size], actual), size)
+		}
+	})
+}
+
+func TestStreamOf156GiBFitsTheLimitOfParts(t *testing.T) {
+	writer, byteCount := objectWriter{upload: new(multipartUpload)}, 0
+	for range 10_000 {
+		byteCount += writer.getPartBytes()
+		writer.upload.parts = append(writer.upload.parts, nil)
+	}
+	require.GreaterOrEqual(t, byteCount, 10_000*16<<20)
+}
+
+func TestConcurrentStreamsKeepTheirOwnBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		storage, data := startPipeStorage(t, nil), createRandomBytes(2*smallPartBytes+100)
+		require.True(t, sharedBuffers.TryAcquire(sharedBufferCount-1)) // The streams compete for the last one.
+		defer sharedBuffers.Release(sharedBufferCount - 1)
+		var streams sync.WaitGroup
+		for index := range 3 {
+			streams.Go(func() { assert.NoError(t, streamBytes(t.Context(), fmt.Sprint(testPath, index), data[index:])) })
+		}
+		streams.Wait()
+		for index := range 3 {
+			require.True(t, bytes.Equal(data[index:], storage.objects[fmt.Sprint(testURLPath, index)]))
 		}
 	})
 }

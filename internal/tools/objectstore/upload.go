@@ -19,9 +19,10 @@ import (
 
 const (
 	// An upload sends uploadConcurrency parts at once, since one connection may be slower than the changes.
-	// S3 allows 10,000 parts, so a stream holds up to 156 GiB.
-	uploadConcurrency              = 4
-	filePartBytes, streamPartBytes = 8 << 20, 16 << 20
+	uploadConcurrency = 4
+	// S3 allows 10,000 parts. With larger ones after the first smallPartCount, a stream holds up to 164 GiB.
+	smallPartBytes, largePartBytes = 8 << 20, 96 << 20
+	smallPartCount                 = 9000
 	// A stream has one buffer for a part. All streams share sharedBufferCount more, to continue while a part is sent.
 	sharedBufferCount = 8
 	// abortTimeout bounds the removal of the parts of a failed upload, which delays a cancellation.
@@ -49,15 +50,15 @@ func putObject(ctx context.Context, path string, data []byte) error {
 }
 
 func writeObject(ctx context.Context, path string, data []byte) error {
-	if len(data) <= filePartBytes {
+	if len(data) <= smallPartBytes {
 		return putObject(ctx, path, data)
 	}
 	upload, err := startUpload(ctx, path)
 	if err != nil {
 		return err
 	}
-	for part := range slices.Chunk(data, filePartBytes) {
-		upload.startPart(part, func() {})
+	for part := range slices.Chunk(data, smallPartBytes) {
+		upload.startPart(part, func(bool) {})
 	}
 	return upload.finish(ctx, nil)
 }
@@ -87,12 +88,12 @@ func startUpload(ctx context.Context, path string) (*multipartUpload, error) {
 	return u, nil
 }
 
-// startPart sends data as the next part, and then calls release.
-func (u *multipartUpload) startPart(data []byte, release func()) {
+// startPart sends data as the next part, and then calls onEnd. After a failure the transport may still read data.
+func (u *multipartUpload) startPart(data []byte, onEnd func(isStored bool)) {
 	part := &minio.CompletePart{PartNumber: len(u.parts) + 1}
 	u.parts = append(u.parts, part)
-	u.senders.Go(func() error {
-		defer release()
+	u.senders.Go(func() (err error) {
+		defer func() { onEnd(err == nil) }()
 		options := minio.PutObjectPartOptions{Md5Base64: computeMD5(data)}
 		return callStorage(u.senderContext, "write", u.path, func(client *client, bucket, key string) error {
 			stored, err := client.PutObjectPart(u.senderContext, bucket, key, u.id, part.PartNumber, bytes.NewReader(data), int64(len(data)), options)
@@ -150,19 +151,27 @@ type objectWriter struct {
 
 func (w *objectWriter) Write(data []byte) (count int, _ error) {
 	for count < len(data) {
-		if w.buffer.Len() == streamPartBytes {
+		if w.buffer.Len() == w.getPartBytes() {
 			if err := w.sendBuffer(); err != nil {
 				return count, err
 			}
 		}
-		next := data[count:min(len(data), count+streamPartBytes-w.buffer.Len())]
-		if w.buffer.Available() < len(next) && w.buffer.Len()+len(next) > streamPartBytes/8 { // Further doubling would exceed a part.
-			w.buffer.Grow(streamPartBytes - w.buffer.Len())
+		freeBytes := w.getPartBytes() - w.buffer.Len()
+		next := data[count:min(len(data), count+freeBytes)]
+		if w.buffer.Available() < len(next) && w.buffer.Len()+len(next) > smallPartBytes/8 { // Further doubling would exceed a part.
+			w.buffer.Grow(freeBytes)
 		}
 		w.buffer.Write(next)
 		count += len(next)
 	}
 	return count, nil
+}
+
+func (w *objectWriter) getPartBytes() int {
+	if w.upload != nil && len(w.upload.parts) >= smallPartCount {
+		return largePartBytes
+	}
+	return smallPartBytes
 }
 
 // sendBuffer leaves an empty buffer. It waits for the part unless a shared buffer is free.
@@ -172,19 +181,21 @@ func (w *objectWriter) sendBuffer() (err error) {
 			return err
 		}
 	}
-	full, isShared, released := w.buffer, sharedBuffers.TryAcquire(1), make(chan struct{})
-	w.upload.startPart(full.Bytes(), func() {
-		if w.upload.senderContext.Err() == nil { // The transport may still read the body of a canceled request.
-			releaseBuffer(full)
-		}
-		if close(released); isShared {
+	if full := w.buffer; sharedBuffers.TryAcquire(1) {
+		w.upload.startPart(full.Bytes(), func(isStored bool) {
+			if isStored {
+				releaseBuffer(full)
+			}
 			sharedBuffers.Release(1)
+		})
+		w.buffer = bufferPool.Get().(*bytes.Buffer)
+	} else {
+		outcome := make(chan bool, 1)
+		if w.upload.startPart(full.Bytes(), func(isStored bool) { outcome <- isStored }); !<-outcome {
+			return w.upload.senders.Wait()
 		}
-	})
-	if !isShared {
-		<-released
+		full.Reset()
 	}
-	w.buffer = bufferPool.Get().(*bytes.Buffer)
 	if w.upload.senderContext.Err() != nil {
 		return w.upload.senders.Wait()
 	}
@@ -203,7 +214,7 @@ func streamObject(ctx context.Context, path string, write func(io.Writer) error)
 		err = putObject(ctx, path, w.buffer.Bytes())
 	} else if w.upload != nil {
 		if err == nil {
-			w.upload.startPart(w.buffer.Bytes(), func() {})
+			w.upload.startPart(w.buffer.Bytes(), func(bool) {})
 		}
 		err = w.upload.finish(ctx, err)
 	}
