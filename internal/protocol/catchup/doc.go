@@ -9,5 +9,5 @@
 //
 // A replica that its group needs keeps voting, however far its store trails. Once that has been over 2 s for a second, it appends to its
 // vote log the records that no majority of stores holds durably, and forgets the ballots and batches of their slots. Peers fetch those
-// records from it if no store has them.
+// records from it if no store that answers has them.
 package catchup

@@ -17,6 +17,8 @@ const (
 	// unansweredTimeout is how long a peer that is heard may answer no request, as with a stalled disk, before it counts
 	// as one without the records that another peer has deleted. It is long, because a snapshot may follow.
 	unansweredTimeout = time.Minute
+	// stalledStoreTimeout is how long such a peer keeps the vote logs of the others from being read.
+	stalledStoreTimeout = 2 * time.Second
 	// exclusionTimeout is how long a replica waits for a peer that is not contradicted. After a start, it may hear that one last.
 	exclusionTimeout = 10 * time.Second
 	// A source has at most maxSourceFetchCount requests, for maxSourceBytes. The answers then fit in
@@ -61,15 +63,14 @@ func (f *Fetcher) isExcluded(region int) bool {
 
 // sendFetch asks the nearest of the peers with the fewest requests, if next is new or has timed out, or if
 // that peer is idle and would have answered twice by now. It reports whether any peer may have the records.
-// Vote logs are read only for slots that no store has.
 func (f *Fetcher) sendFetch(next *fetch) (hasSource bool) {
 	c, isOutstanding := f.context, f.context.Now < next.deadline
 	best, bestRank := -1, 0
-	isFromLog := !next.isForDeferred && !slices.ContainsFunc(c.View.Peers[:], func(peer wire.Progress) bool { return next.isUseful(&peer) })
+	isFromLog := f.needsVoteLog(next)
 	for rank, region := range c.View.NearestRegions {
 		peer := &c.View.Peers[region]
 		f.abandonSource(region, next.after)
-		if hasRecords := next.isUseful(peer) || isFromLog && peer.Logged > next.after; !hasRecords || f.isCompacted(region, next.after) || f.isExcluded(region) {
+		if hasRecords := !isFromLog && next.isUseful(peer) || isFromLog && peer.Logged > next.after; !hasRecords || f.isCompacted(region, next.after) || f.isExcluded(region) {
 			continue
 		}
 		hasSource = true
@@ -101,6 +102,25 @@ func (f *Fetcher) sendFetch(next *fetch) (hasSource bool) {
 		f.renewDeadline(next)
 	}
 	return hasSource || isOutstanding
+}
+
+// needsVoteLog reports whether no store has the next slot of next, or only a vote log that has it answers.
+func (f *Fetcher) needsVoteLog(next *fetch) bool {
+	hasStalledStore, hasLog := false, false
+	for region := range f.context.View.Peers {
+		peer, isStalled := &f.context.View.Peers[region], f.isUnanswered(region, stalledStoreTimeout)
+		if next.isForDeferred || next.isUseful(peer) && !isStalled {
+			return false
+		}
+		hasStalledStore = hasStalledStore || next.isUseful(peer)
+		hasLog = hasLog || peer.Logged > next.after && !isStalled && !f.isCompacted(region, next.after) && !f.isExcluded(region)
+	}
+	return hasLog || !hasStalledStore
+}
+
+// isUnanswered reports whether the peer in region has answered no request for timeout.
+func (f *Fetcher) isUnanswered(region int, timeout time.Duration) bool {
+	return f.unansweredSince[region] != 0 && f.context.Now-f.unansweredSince[region] > timeout
 }
 
 func (f *Fetcher) countFetches(region int) (count int) {
@@ -136,10 +156,7 @@ func (f *Fetcher) forgetOldRequests() {
 
 // abandonSource keeps the peer in region from preventing a snapshot beyond unansweredTimeout.
 func (f *Fetcher) abandonSource(region int, after state.Slot) {
-	if since := f.unansweredSince[region]; since == 0 || f.context.Now-since <= unansweredTimeout {
-		return
-	}
-	if slices.ContainsFunc(f.context.View.NearestRegions, func(other int) bool { return f.isCompacted(other, after) }) {
+	if f.isUnanswered(region, unansweredTimeout) && slices.ContainsFunc(f.context.View.NearestRegions, func(other int) bool { return f.isCompacted(other, after) }) {
 		f.unansweredSince[region] = 0
 		f.markCompacted(region, after)
 	}

@@ -153,3 +153,17 @@ func TestRebuildCopiesASnapshotWhileThePeerWithTheOldestRecordsHasAStalledDisk(t
 		require.True(t, s.runUntil(2*time.Minute, func() bool { return s.hosts[4].process.snapshotPending }))
 	})
 }
+
+// Of the working replicas, only the vote log of the copying one has the slots that replica 1 has missed.
+func TestRecordsComeFromAVoteLogWhileTheOnlyStoreWithThemIsStalled(t *testing.T) {
+	t.Parallel()
+	runAvailabilityScript(t, 3, func(s *script, f *availabilityInjector) {
+		s.startCopies(f, s.hosts[2:], nil)
+		reconnectRegion := s.isolateRegions(1)
+		s.runFor(5 * time.Second)
+		s.commitOnce(s.hosts[0], s.newIncrement())
+		s.runFor(5 * time.Second)
+		s.hosts[0].disk.stalledUntil = s.now + time.Hour
+		reconnectRegion()
+	})
+}
