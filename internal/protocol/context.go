@@ -84,6 +84,7 @@ type Context struct {
 
 	Now         time.Duration // Monotonic.
 	ClusterTime time.Duration
+	WallOffset  time.Duration // The wall clock minus the monotonic one, in RoleNetwork and RoleCoordinator.
 	View        *View
 	Counters    Counters
 	RunParts    PartRunner

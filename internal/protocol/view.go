@@ -7,6 +7,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/cluster"
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol/clock"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -34,6 +35,8 @@ type View struct {
 	Synchronized bool
 	// IsTimeDisputed is set unless most wall clocks confirm cluster time.
 	IsTimeDisputed bool
+	// WallOffset is the Context.WallOffset for which IsTimeDisputed holds.
+	WallOffset time.Duration
 	// ConfirmedTime is the cluster time that a majority of the group has last reported. Unlike
 	// ClockOffset, it does not advance with the local monotonic clock, which may step.
 	ConfirmedTime time.Duration
@@ -119,6 +122,12 @@ func (v *View) GetBlockedLag() time.Duration { return 800*time.Millisecond + 4*v
 // IsClockConfirmed reports whether cluster time is at most MaxClockLead ahead of a majority of the group.
 func (c *Context) IsClockConfirmed() bool {
 	return c.View.Synchronized && c.ClusterTime-MaxClockLead <= c.View.ConfirmedTime
+}
+
+// IsTimeDisputed reports whether nothing may be decided by cluster time. A suspension of the host stops the monotonic clock,
+// and the calls that have waited for its end can precede the next View.
+func (c *Context) IsTimeDisputed() bool {
+	return c.View.IsTimeDisputed || (c.WallOffset-c.View.WallOffset).Abs() > clock.MaxWallDistance
 }
 
 // HasHealthyReplica reports whether group has a healthy replica in one of regions, which is a bit set.

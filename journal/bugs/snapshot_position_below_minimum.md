@@ -6,4 +6,6 @@
 
 **Fix.** Such a read takes an ID above the minimum, with its node and counter in the low bits. Waiting for the next slot was not chosen: that takes up to 100 ms in an idle group, and never ends in an isolated region.
 
+The first version repeated a position once 16,384 such reads had used up the IDs of a slot, which a model-run test of the fix reached in an isolated region. That read now needs the next slot.
+
 **Tests.** `simulation.TestSnapshotReadsThatFollowEachOtherHaveAscendingPositions` and `wire.TestReadIDsAboveOneMinimumDiffer`. Every simulated snapshot read now has its whole position checked.

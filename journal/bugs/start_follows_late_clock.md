@@ -24,6 +24,9 @@ A model-run design review then found that a lag under 2 s lasted 23 minutes in t
 
 **What failed.** The first version also refused the requests that announce a shard move, whose conditions refer to slots. Three fixed seeds of the simulator then never ended their move. Requests for system rows are exempt.
 
+A model-run test of the fix then passed a deadline by 2 s, with calls that had waited in their sockets during a suspension of the hosts. Only the network role read the wall clock, and its verdict
+reached the coordinator up to 100 ms later. Each step of the coordinator now reads it too, and trusts no view whose distance between the two clocks differs from the current one.
+
 **Not chosen.** Requiring the confirmation only once after a start costs less availability, but misses the slow oscillator and every later step.
 
 **Cost.** These requests are refused while the wrong and the missing clocks of the node's group are a majority, even if cluster time is right. After a step of most clocks by up to 2 s, the refusal lasts 1,000 times the excess over 250 ms.

@@ -20,5 +20,6 @@ func TestReadIDsAboveOneMinimumDiffer(t *testing.T) {
 		}
 	}
 	require.Len(t, ids, 10*1000)
-	require.Equal(t, wire.AttemptID(math.MaxUint64), wire.NewReadIDAbove(math.MaxUint64, 0, 1))
+	require.True(t, wire.HasReadIDAbove(minID))
+	require.False(t, wire.HasReadIDAbove(math.MaxUint64))
 }

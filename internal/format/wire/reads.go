@@ -20,16 +20,22 @@ func NewReadID(coordinator topology.NodeID, sequence uint64) AttemptID {
 	return NewAttemptID(topology.MaxNodeCount-1, 3<<(SequenceBits-2)|uint64(coordinator)<<readSequenceBits|sequence%(1<<readSequenceBits))
 }
 
-// NewReadIDAbove returns an ID above minID, which is that of a local read. Its low bits hold coordinator and sequence, which keep it
-// unique. If no such ID is left, after thousands of reads that each follow the last in one slot, it returns minID.
+// The low bits of a result of NewReadIDAbove, which keep it unique.
+const (
+	followingSequenceBits = 24
+	followingIDStep       = 1 << (followingSequenceBits + groupBits)
+)
+
+// HasReadIDAbove reports whether NewReadIDAbove accepts minID. Thousands of reads that each follow the last use up the IDs of a slot.
+func HasReadIDAbove(minID AttemptID) bool { return minID+followingIDStep > minID }
+
+// NewReadIDAbove returns an ID above minID, which is that of a local read.
 func NewReadIDAbove(minID AttemptID, coordinator topology.NodeID, sequence uint64) AttemptID {
-	const sequenceBits = 24
-	const step = 1 << (sequenceBits + groupBits)
-	id := minID - minID%step | AttemptID(coordinator)<<sequenceBits | AttemptID(sequence%(1<<sequenceBits))
+	id := minID - minID%followingIDStep | AttemptID(coordinator)<<followingSequenceBits | AttemptID(sequence%(1<<followingSequenceBits))
 	if id <= minID {
-		id += step
+		id += followingIDStep
 	}
-	return max(id, minID)
+	return id
 }
 
 // OmitsReadValues reports whether the replicas in region skip the values of the reads in a batch with resultRegions.

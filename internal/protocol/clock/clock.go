@@ -72,7 +72,7 @@ func (c *Clock) Advance(monotonic, wall time.Duration) {
 	elapsed := monotonic - c.now
 	// A pause advances the wall clock too, and a step of the wall clock does not advance the monotonic one.
 	hasStepped := elapsed-max(wall-c.wall, 0) > maxSlewError
-	if wall-c.wall-elapsed > maxWallDistance {
+	if wall-c.wall-elapsed > MaxWallDistance {
 		c.wallCheck.staleUntil = monotonic + settlingTime
 	}
 	if c.now, c.wall = monotonic, wall; elapsed > maxReadingGap || hasStepped {

@@ -2,8 +2,8 @@ package clock
 
 import "time"
 
-// maxWallDistance is the distance from cluster time up to which a wall clock confirms it.
-const maxWallDistance = maxSlewError
+// MaxWallDistance is the distance from cluster time up to which a wall clock confirms it.
+const MaxWallDistance = maxSlewError
 
 // wallCheck compares cluster time with the wall clocks. Cluster time must go on whatever those read, so it can be wrong.
 type wallCheck struct {
@@ -27,7 +27,7 @@ func (c *Clock) measureWalls(group *groupOffsets) {
 	groupCount, contradictingCount := 1, 0
 	for peer, l := range c.links {
 		if c.layout.GetGroup(peer) != c.layout.GetGroup(c.self) && c.now-l.receivedAt < sampleTimeout { // Its delay is that within a region.
-			if groupCount++; l.last.Wall != 0 && (l.last.Wall-l.receivedAt-c.targetOffset).Abs() > maxWallDistance {
+			if groupCount++; l.last.Wall != 0 && (l.last.Wall-l.receivedAt-c.targetOffset).Abs() > MaxWallDistance {
 				contradictingCount++
 			}
 		}
@@ -39,10 +39,10 @@ func (c *Clock) measureWalls(group *groupOffsets) {
 func (c *Clock) checkWalls() {
 	w, lead := &c.wallCheck, c.GetClusterTime()-c.wall
 	if !w.hasMajority {
-		w.isConfirmed = w.isConfirmed && (lead-w.confirmedLead).Abs() <= maxWallDistance
+		w.isConfirmed = w.isConfirmed && (lead-w.confirmedLead).Abs() <= MaxWallDistance
 		return
 	}
-	w.isConfirmed, w.confirmedLead = w.hasBounds && w.high-maxWallDistance <= c.clusterOffset && c.clusterOffset <= w.low+maxWallDistance, lead
+	w.isConfirmed, w.confirmedLead = w.hasBounds && w.high-MaxWallDistance <= c.clusterOffset && c.clusterOffset <= w.low+MaxWallDistance, lead
 }
 
 // findContradictingWall returns the bound of the group's median wall clock that is nearest to cluster time, or 0 if that is known to agree with it.
@@ -52,13 +52,13 @@ func (c *Clock) findContradictingWall() time.Duration {
 	if !w.isConfirmed && !w.hasBounds && isValidWall(c.wall) {
 		return c.wall
 	}
-	if nearest := max(w.low, min(w.high, c.clusterOffset)); w.hasBounds && (!c.synchronized || (nearest-c.clusterOffset).Abs() > maxWallDistance) {
+	if nearest := max(w.low, min(w.high, c.clusterOffset)); w.hasBounds && (!c.synchronized || (nearest-c.clusterOffset).Abs() > MaxWallDistance) {
 		return c.now + nearest
 	}
 	return 0
 }
 
-// IsConfirmedByWalls reports whether cluster time is within maxWallDistance of the median wall clock of the node's group, whatever
+// IsConfirmedByWalls reports whether cluster time is within MaxWallDistance of the median wall clock of the node's group, whatever
 // the missing clocks read, and most groups agree. Nothing that depends on real time may be decided otherwise.
 func (c *Clock) IsConfirmedByWalls() bool {
 	w := &c.wallCheck

@@ -28,7 +28,7 @@ var (
 // findTimeRefusal returns an error if plan has a condition that cluster time could decide wrongly. Those of
 // the server's own requests refer to slots, and not to real time.
 func (c *Coordinator) findTimeRefusal(plan *txn.Plan) *txn.Error {
-	if c.context.View.IsTimeDisputed && plan.TestsCommitTime() && !plan.IsSystemOnly() {
+	if c.context.IsTimeDisputed() && plan.TestsCommitTime() && !plan.IsSystemOnly() {
 		return errTimeDisputed
 	}
 	return nil

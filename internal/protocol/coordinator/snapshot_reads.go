@@ -27,11 +27,14 @@ var (
 func (c *Coordinator) startSnapshotRead(r *localRead) {
 	context, plan := c.context, &r.call.plan
 	r.phase, r.minSlot, r.waitUntil = phaseSnapshot, max(state.Slot(plan.Snapshot.MinPosition.GetSlot()), 1), context.Now+maxSnapshotWait
+	if !wire.HasReadIDAbove(wire.AttemptID(plan.Snapshot.MinPosition.GetAttemptID())) {
+		r.minSlot++
+	}
 	if plan.TestsCommitTime() { // "Before T" would hold at an earlier slot long after T.
 		r.minSlot = max(r.minSlot, state.GetEndedSlot(r.arrivalTime)+1)
 	}
 	if plan.Snapshot.MaxStaleness > 0 {
-		if context.View.IsTimeDisputed {
+		if context.IsTimeDisputed() {
 			c.abandonSnapshot(r, errStalenessUnknown)
 			return
 		}

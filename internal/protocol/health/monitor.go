@@ -274,7 +274,7 @@ func (m *Monitor) publishView() {
 	c := m.context
 	previous, view, wasConfirmed := c.View, *c.View, c.IsClockConfirmed()
 	view.ClockOffset, view.Synchronized = c.ClusterTime-c.Now, m.clock.IsSynchronized()
-	view.IsTimeDisputed = !m.clock.IsConfirmedByWalls()
+	view.IsTimeDisputed, view.WallOffset = !m.clock.IsConfirmedByWalls(), c.WallOffset
 	m.updateStage(&view)
 	m.updateGroups(&view)
 	m.updateHealth(&view)

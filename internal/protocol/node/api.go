@@ -62,7 +62,7 @@ type Disk struct {
 // Time is a reading of the node's own clocks, which may be arbitrarily wrong.
 type Time struct {
 	Monotonic time.Duration // Since an arbitrary origin; never decreases.
-	Wall      time.Duration // Since the Unix epoch; may step. Only protocol.RoleNetwork reads it.
+	Wall      time.Duration // Since the Unix epoch; may step. Only protocol.RoleNetwork and RoleCoordinator read it.
 }
 
 // Status is a description of a Node. Each role fills in its part.

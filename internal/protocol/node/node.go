@@ -116,7 +116,7 @@ func (n *Node) Step(role protocol.Role, now Time, inputs []protocol.Envelope) (o
 			follower.HandleLayout()
 		}
 	}
-	if role == protocol.RoleNetwork {
+	if context.WallOffset = now.Wall - now.Monotonic; role == protocol.RoleNetwork {
 		n.monitor.AdvanceClock(now.Monotonic, now.Wall)
 	} else {
 		context.SetTime(now.Monotonic)

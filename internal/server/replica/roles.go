@@ -104,6 +104,7 @@ func (r *replica) stepRole(runner *roleRunner) (isDue bool) {
 		now.Wall = clock.GetWall()
 	case protocol.RoleCoordinator:
 		r.addCalls(batch, start)
+		now.Wall = clock.GetWall()
 	case protocol.RoleExecution:
 		if backlog := protocol.SendBacklog(r.driver.Transport.GetSendBacklog()); backlog != r.sendBacklog {
 			r.sendBacklog, batch.envelopes = backlog, append(batch.envelopes, protocol.Envelope{To: runner.role, Body: backlog})

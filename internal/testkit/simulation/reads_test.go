@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -216,5 +217,9 @@ func TestSnapshotReadsThatFollowEachOtherHaveAscendingPositions(t *testing.T) {
 			last, slots[position.GetSlot()] = position, true
 		}
 		require.Less(t, len(slots), 10, "the reads wait for later slots")
+
+		exhausted := txn.NewPosition(last.GetSlot(), math.MaxUint64)
+		read := s.newRequest(newRead(s.newCounterRequest(txn.Add), &txn.SnapshotRead{MinPosition: exhausted}), s.hosts[0])
+		require.Positive(t, s.commitOnce(s.hosts[0], read).Result.Position.Compare(exhausted))
 	})
 }

@@ -102,3 +102,18 @@ func TestSnapshotReadTestsNoTimeBeforeItsCall(t *testing.T) {
 		require.Equal(t, txn.CodeTooStale, send().Err.Code)
 	})
 }
+
+// To the nodes, a suspension of their hosts is a step of the wall clocks.
+func TestCallThatHasWaitedForTheEndOfASuspensionDecidesNothingByTime(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 2), func(s *script) {
+		h := s.hosts[0]
+		s.runFor(4 * time.Second)
+		s.setWallErrors(3*time.Second, s.hosts...)
+		write := s.sendCall(h, &call{request: s.newTimedRequest(txn.Add, startTime+s.now+time.Second, nil, h)})
+		read := s.sendCall(h, &call{request: s.newRequest(newRead(s.newCounterRequest(txn.Add), &txn.SnapshotRead{MaxStaleness: time.Second, LocalOnly: true}), h)})
+		require.NotNil(t, s.waitForReply(write).Err)
+		require.NotNil(t, s.waitForReply(read).Err)
+		s.setWallErrors(0, s.hosts...)
+	})
+}
