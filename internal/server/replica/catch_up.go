@@ -38,7 +38,8 @@ func (c *catchUpState) markBehind() { c.behindAt.Store(new(time.Now())) }
 func (d *Driver) monitorCatchUp() {
 	var copyEstimator, lagEstimator timeEstimator
 	var leases leaseTracker
-	d.catchUp.markBehind() // The peers may hold leases of the previous process.
+	// The peers may hold leases of the previous process. Only their release is due, because a report of progress would begin new ones.
+	d.catchUp.behindAt.CompareAndSwap(nil, new(time.Now().Add(-releaseDelay)))
 	for host.SleepContext(d.ReplicaContext, catchUpInterval) {
 		store, now := d.Storage.Store, time.Now()
 		if err := store.RemoveOvertakenSnapshot(); err != nil {
