@@ -206,7 +206,7 @@ func (p *statementParser) readWord(name string) string {
 		if index := strings.IndexFunc(p.rest, unicode.IsSpace); index >= 0 {
 			word, length = p.rest[:index], index
 		}
-		if p.checkUnquotedText(name, word); length < len(p.rest) && strings.LastIndex(word, "{") > strings.LastIndex(word, "}") {
+		if p.checkUnquotedText(name, word); dividedHashTag.MatchString(p.rest) {
 			p.setError("%s %.60q ends within a {hash tag}; write a key with spaces as a double-quoted string", name, word)
 		}
 	}
@@ -223,6 +223,9 @@ func (p *statementParser) readValue() []byte {
 	p.checkUnquotedText("VALUE", value)
 	return []byte(value)
 }
+
+// dividedHashTag matches a first word with an opening brace whose closing one follows a space.
+var dividedHashTag = regexp.MustCompile(`^\S*\{[^\s{}]*\s[^{}]*}`)
 
 // foreignSyntaxes describes unquoted text that a shell, SQL or an editor would not take literally.
 var foreignSyntaxes = []struct {

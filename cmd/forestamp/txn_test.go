@@ -39,6 +39,9 @@ func TestParseTransaction(t *testing.T) {
 		Get("h").Put("i", []byte("\x00 ")).Put("j", []byte(`{"x": "; get # "}`)).Delete("k").Add("l", -5).Move("m", "n").Scan("{o}/", "", 7),
 		transaction)
 
+	_, err = parseTransaction([]string{"put a{b 1", `put a{b {"c": 1}`, "put {a}/b c }"}, "argument")
+	require.NoError(t, err)
+
 	for statement, expected := range map[string]string{
 		"set a 1":                   `verb is "set"`,
 		"if time before 1798761600": "expected RFC 3339",

@@ -97,6 +97,7 @@ class BlockingClientTest(unittest.TestCase):
 
         self.assertRaises(TypeError, self.client.update, ["misread"], generate_writes)
         self.assertRaises(TypeError, self.client.update, ["misread"], lambda rows, transaction: Txn().put("misread", "1"))
+        self.assertRaises(TypeError, self.client.update, ["misread"], lambda rows, transaction: map(transaction.delete, ["misread"]))
         self.assertRaises(TypeError, self.client.put, b"misread", "1")
         self.assertIsNone(self.client.get("misread"))
 

@@ -1,6 +1,6 @@
 import inspect
 import random
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 
 from ._options import Options
 from ._result import FailureReason, Result, Row
@@ -16,8 +16,8 @@ def build_update(keys: Sequence[str], rows: list[Row | None], modify: Callable[[
     returned = modify(rows, transaction)
     if inspect.iscoroutine(returned):
         returned.close()
-    if inspect.isawaitable(returned) or inspect.isgenerator(returned) or inspect.isasyncgen(returned):
-        raise TypeError("modify is a coroutine function or a generator function, expected an ordinary function")
+    if isinstance(returned, (Awaitable, Iterator, AsyncIterator)):
+        raise TypeError("modify has returned an awaitable or an iterator, expected an ordinary function that appends its writes before it returns")
     if isinstance(returned, Txn) and returned is not transaction:
         raise TypeError("modify has returned another Txn, expected it to append to the one that it receives")
     return transaction
