@@ -15,5 +15,6 @@ The first version failed 11 of 43 seeds. With the five fixes, it found [a needed
 - The first check ended 5 s after the first commit, even if that was also the last. A group commits for a second on slots that it has already reserved, so three scripts passed without their fixes.
 - A restart without downtime received the last frames of the stopped processes, and with them the state that a power loss erases.
 - Two processes of a node repeat generations only if both reach every peer.
+- One seed required a commit of three replicas that all needed a snapshot, while every current store was paused or stalled. The model now requires a working store that no majority has passed.
 
 **Not required.** Commits through a member that has direct links to no majority of the regions, which admits no calls. Votes of a replica that is far behind and has no direct link to a current store.

@@ -263,10 +263,16 @@ func (f *availabilityInjector) findQuorum() []*host {
 	majority := len(f.replicas)/2 + 1
 	hasQuorum := trustedCount >= majority || trustedCount+completeCount > majority ||
 		trustedCount+completeCount == majority && majority+attestedCount == len(f.replicas)
-	if foremost := members[0].process; !hasQuorum || foremost.snapshotPending || f.now < foremost.runners[protocol.RoleExecution].starvedUntil {
+	if !hasQuorum || !f.canExecute(members[0]) {
 		return nil
 	}
 	return members
+}
+
+// canExecute reports whether h executes slots without a snapshot. The records that a majority of the stores has passed may be deleted.
+func (f *availabilityInjector) canExecute(h *host) bool {
+	isStalled := f.now < h.process.runners[protocol.RoleExecution].starvedUntil
+	return !isStalled && !h.process.snapshotPending && !f.hasMajorityResolved(f.group, h.disk.visible.appliedSlot+maxCurrentLag)
 }
 
 // checkCommits requires one commit after another for admissionTime, if the group has a quorum, and reports whether it had one.
