@@ -2,6 +2,7 @@ package divergence_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,22 +44,46 @@ func TestOnlyEffectsOfAMajorityAreConfirmed(t *testing.T) {
 		for region := 1; region <= test.peerCount; region++ {
 			detector.HandleInput(&protocol.Envelope{Peer: context.GetGroupPeer(region), Body: &wire.EffectDigests{Digests: test.digests}})
 		}
+		context.Now += 2 * time.Second // The absent replicas may differ until then.
+		detector.Flush(13*divergence.WindowSlots - 1)
 		require.Equal(t, test.expectedWindowCount, (detector.GetConfirmedSlot()+1)/divergence.WindowSlots, name)
 	}
 }
 
-func TestCopyConfirmsNoEffectsFromWhichAReplicaDiffers(t *testing.T) {
-	for hasCopies, expectedWindowCount := range map[bool]state.Slot{false: 12, true: 10} {
-		context := protocoltest.NewContext(protocoltest.NewLayout(3, 1), 0)
+func TestOnlyIndependentDigestsConfirmEffectsBeforeOrAgainstAnotherReplica(t *testing.T) {
+	for name, test := range map[string]struct {
+		independence       wire.Independence // Of three peers that agree with the replica.
+		hasCopies          bool
+		lastEffects        []uint64 // Of the fourth peer, if it reports.
+		isConfirmedAtFirst bool
+		isConfirmedLater   bool
+	}{
+		"independent":                  {independence: wire.IndependentOfRegions, isConfirmedAtFirst: true, isConfirmedLater: true},
+		"independent with a dissenter": {independence: wire.IndependentOfRegions, lastEffects: []uint64{1}, isConfirmedLater: true},
+		"all agree":                    {independence: wire.Dependent, lastEffects: []uint64{0}, isConfirmedAtFirst: true, isConfirmedLater: true},
+		"one is down":                  {independence: wire.Dependent, isConfirmedLater: true},
+		"copied records":               {independence: wire.Dependent, hasCopies: true, lastEffects: []uint64{1}},
+		"unverified snapshot":          {independence: wire.Dependent, lastEffects: []uint64{1}},
+		"reports of another region":    {independence: wire.IndependentOfGroup, lastEffects: []uint64{1}},
+	} {
+		const lastSlot = 11*divergence.WindowSlots - 1
+		context := protocoltest.NewContext(protocoltest.NewLayout(5, 2), 0)
 		detector := divergence.New(context, 10*divergence.WindowSlots-1, state.EffectSum{Origin: 1}, func(_, _ state.Slot) bool { return false })
 		detector.HandleInput(&protocol.Envelope{Body: divergence.MaxIndependence(wire.IndependentOfRegions)})
-		detector.Flush(12*divergence.WindowSlots - 1)
-		for index, digests := range [][]wire.EffectDigest{
-			{{Window: 10, Origin: 1, DigestSums: wire.DigestSums{Effects: 1}}},
-			{{Window: 10, Origin: 1, DigestSums: wire.DigestSums{HasCopies: hasCopies}}, {Window: 11, Origin: 1}},
-		} {
-			detector.HandleInput(&protocol.Envelope{Peer: context.GetGroupPeer(index + 1), Body: &wire.EffectDigests{Digests: digests}})
+		detector.Flush(lastSlot)
+		sendDigest := func(region int, sums wire.DigestSums, independence wire.Independence) {
+			digest := wire.EffectDigest{Window: 10, Origin: 1, DigestSums: sums, Independence: independence}
+			detector.HandleInput(&protocol.Envelope{Peer: context.GetGroupPeer(region), Body: &wire.EffectDigests{Digests: []wire.EffectDigest{digest}}})
 		}
-		require.Equal(t, expectedWindowCount, (detector.GetConfirmedSlot()+1)/divergence.WindowSlots)
+		for _, effects := range test.lastEffects {
+			sendDigest(4, wire.DigestSums{Effects: effects, UsedReports: effects}, wire.IndependentOfRegions)
+		}
+		for region := 1; region <= 3; region++ {
+			sendDigest(region, wire.DigestSums{HasCopies: test.hasCopies}, test.independence)
+		}
+		require.Equal(t, test.isConfirmedAtFirst, detector.GetConfirmedSlot() == lastSlot, name)
+		context.Now += 2 * time.Second
+		detector.Flush(lastSlot)
+		require.Equal(t, test.isConfirmedLater, detector.GetConfirmedSlot() == lastSlot, name)
 	}
 }

@@ -169,6 +169,9 @@ func (d *Detector) Flush(collected state.Slot) {
 		d.finishPriorDispute()
 		d.restartDisputedSum()
 		d.sendDigests()
+		for _, w := range d.recent {
+			d.confirmWindows(w)
+		}
 		d.dropWindows()
 	}
 }

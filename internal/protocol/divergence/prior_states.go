@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -47,11 +48,15 @@ func (d *Detector) NeedsPriorStates(slot state.Slot) bool {
 // hasValue tells whether the Value of own is known.
 func (d *Detector) CheckPriorState(slot state.Slot, recordedHash uint16, own txn.KeyState, hasValue bool) {
 	coversValue := recordedHash&priorHasValue != 0
-	if recordedHash == 0 || coversValue && !hasValue || d.priorDispute != nil {
+	if recordedHash == 0 || coversValue && !hasValue {
 		return
 	}
 	c, ownHash := d.context, HashPriorState(own, coversValue)
 	if ownHash == recordedHash {
+		return
+	}
+	// The digests then differ too, so that the source learns of it, and this copy does not confirm its write.
+	if d.AddSums(slot, wire.DigestSums{Effects: mixHash(uint64(slot), uint64(ownHash)), HasCopies: true}); d.priorDispute != nil {
 		return
 	}
 	dispute := Dispute{FirstSlot: slot - slot%WindowSlots, Effects: map[int]uint64{}}

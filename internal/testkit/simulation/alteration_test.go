@@ -254,6 +254,7 @@ func TestWrongWriteThatEveryReplicaCopiesIsReported(t *testing.T) {
 		a.runFor(500 * millisecond)
 		a.sendTransfer(altered, 0, 0)
 		a.runFor(3 * time.Second)
+		laterSlot := state.GetEndedSlot(altered.process.getClusterTime())
 		a.restartHost(absent)
 		a.runFor(5 * time.Second)
 		a.crashHost(stalled, 0)
@@ -261,6 +262,9 @@ func TestWrongWriteThatEveryReplicaCopiesIsReported(t *testing.T) {
 		a.runTransfers(8 * time.Second)
 		require.True(t, a.hasEveryReplicaWrittenWrongly())
 		require.Positive(t, a.alteration.disputeCount, "the wrong write is not reported")
+		for _, h := range []*host{altered, absent} {
+			require.Less(t, h.process.node.GetStatus().ConfirmedSlot, laterSlot, "node %d passes it to the change feed", h.id)
+		}
 		a.requireStoppedNodes()
 	})
 }
