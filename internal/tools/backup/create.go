@@ -178,6 +178,14 @@ func (c Cluster) copyGroups(ctx context.Context, directory string, manifests []*
 		})
 	}
 	workers.Wait()
+	if merged := mergeManifests(manifests); merged.CountShards() == merged.ShardCount {
+		for index, m := range manifests { // The other groups hold all shards, so one without the cut had none. It may have joined since.
+			if group := &m.Groups[0]; errors.Is(failures[index], ErrCutLost) && len(group.Shards) == 0 {
+				group.IsComplete, group.IsEmpty = true, true
+				failures[index] = m.writeFile(ctx, getGroupPath(directory, group.Index, "json"))
+			}
+		}
+	}
 	err := errors.Join(failures...)
 	if err == nil {
 		return nil

@@ -77,6 +77,31 @@ func TestBackupResumesAfterAGroupHasJoined(t *testing.T) {
 	requireCorrectBackup(t, source.getCluster(0), directory)
 }
 
+func TestPreparedBackupNeedsAGroupWithoutTheCutOnlyIfThatHadShards(t *testing.T) {
+	for _, hasLostCut := range []bool{false, true} {
+		source, directory := startModelCluster(t, 2), t.TempDir()
+		slot, err := source.getCluster(0).PrepareCut(t.Context(), backup.DefaultLease)
+		require.NoError(t, err)
+		source.runLocked(func() {
+			source.addGroup()
+			source.activateGroup(2, 3, 4, 5)
+			for _, node := range source.nodes {
+				if hasLostCut && node.group == 1 {
+					clear(node.cuts)
+				}
+			}
+		})
+		_, err = source.getCluster(0).Create(t.Context(), directory, backup.Options{Slot: slot})
+		if hasLostCut {
+			require.ErrorIs(t, err, backup.ErrCutLost)
+			require.NoFileExists(t, filepath.Join(directory, "manifest.json"))
+		} else {
+			require.NoError(t, err)
+			require.Len(t, readBackup(t, directory), mockKeyCount)
+		}
+	}
+}
+
 // An archiver must take a new base instead of resuming that one.
 func TestUnverifiedBackupOfARemovedGroupIsLost(t *testing.T) {
 	source, directory := startModelCluster(t, 2), t.TempDir()
@@ -124,6 +149,35 @@ func TestRestoreDoesNotOpenAClusterUnlessItHasEachShardOnce(t *testing.T) {
 			}
 			require.Zero(t, target.countNodes(isNodeOpen))
 		})
+	}
+}
+
+// The previous release could store a group as empty, and a second copy at the same slot has the same backup ID.
+func TestGroupIsLoadedOnlyIfTheClusterHasTheShardsOfThatCopy(t *testing.T) {
+	target := startModelCluster(t, 1)
+	emptyCopy, fullCopy := backup.Group{Index: 1}, backup.Group{Index: 1, Shards: map[uint32]backup.Shard{1: {}}}
+	for index, group := range []backup.Group{emptyCopy, fullCopy, fullCopy} {
+		restore, err := target.getCluster(0).BeginRestore(t.Context(), &backup.Manifest{GroupCount: 2, ShardCount: 2, Groups: []backup.Group{group}})
+		require.NoError(t, err)
+		t.Cleanup(restore.Close)
+		require.Equal(t, index == 2, restore.IsLoaded(), "command %d", index)
+		_, err = restore.Finish(t.Context())
+		require.NoError(t, err)
+	}
+}
+
+func TestClusterOfVersion5IsLoadedOnlyOnceItsRestoreIsFinishing(t *testing.T) {
+	manifest := &backup.Manifest{ClusterID: "source", GroupCount: 1, ShardCount: 1, Groups: []backup.Group{{Shards: map[uint32]backup.Shard{0: {}}}}}
+	for _, phase := range []adminv1.Restore_Phase{adminv1.Restore_LOADING, adminv1.Restore_FINISHING} {
+		target := startModelCluster(t, 1)
+		target.runLocked(func() {
+			target.activeVersion = 5
+			target.nodes[0].restore = &adminv1.Restore{Sequence: 1, Phase: phase, BackupId: "source@0", GroupCount: 1, LoadedGroups: []uint32{0}}
+		})
+		restore, err := target.getCluster(0).BeginRestore(t.Context(), manifest)
+		require.NoError(t, err)
+		t.Cleanup(restore.Close)
+		require.Equal(t, phase == adminv1.Restore_FINISHING, restore.IsLoaded())
 	}
 }
 

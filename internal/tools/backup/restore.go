@@ -184,9 +184,13 @@ func (r *Restore) GetMetadata() map[string]string {
 	return map[string]string{txn.RestoreIDHeader: r.GetID()}
 }
 
-// IsLoaded reports whether the cluster holds all rows of the manifest's groups.
+// IsLoaded reports whether the cluster is known to hold all rows of the manifest's groups.
+// An index alone does not show that, because another copy of the group may have had fewer shards.
 func (r *Restore) IsLoaded() bool {
-	return !slices.ContainsFunc(r.manifest.Groups, func(group Group) bool { return !slices.Contains(r.state.LoadedGroups, uint32(group.Index)) })
+	hasGroups := !slices.ContainsFunc(r.manifest.Groups, func(group Group) bool { return !slices.Contains(r.state.LoadedGroups, uint32(group.Index)) })
+	hasShards := !slices.ContainsFunc(r.manifest.listShardSums(), func(sum uint64) bool { return sum != 0 && !slices.Contains(r.state.ShardSums, sum) })
+	// Version 5 stores no sums, and a cluster that is finishing admits no further load.
+	return hasGroups && (hasShards || r.state.Phase >= adminv1.Restore_FINISHING && len(r.state.ShardSums) == 0)
 }
 
 // Finish records that the manifest's groups are loaded. If the cluster then holds each shard of the backup exactly
