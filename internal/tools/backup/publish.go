@@ -25,6 +25,9 @@ func publishManifests(ctx context.Context, directory string, manifests []*Manife
 	if err != nil {
 		return err
 	}
+	if err := merged.requireParts(directory, names); err != nil {
+		return err
+	}
 	if len(merged.Groups) == merged.GroupCount {
 		if !slices.Contains(names, manifestFileName) {
 			err = merged.writeFile(ctx, objectstore.JoinPath(directory, manifestFileName))
@@ -71,6 +74,19 @@ func (m *Manifest) claimDirectory(ctx context.Context, directory string) ([]stri
 		return nil, fmt.Errorf("directory %s holds %q, so another backup is being written there; start a new one in an empty directory", directory, names[index])
 	}
 	return names, nil
+}
+
+// requireParts fails unless names, the ascending listing of directory, has every part of m.
+// An archiver's retention or a bucket's rule can delete the first parts of a slow backup.
+func (m *Manifest) requireParts(directory string, names []string) error {
+	for _, group := range m.Groups {
+		for _, part := range group.Parts {
+			if _, isListed := slices.BinarySearch(names, m.getPartPath("", group.Index, part.Number)); !isListed {
+				return fmt.Errorf("%s was deleted during the backup, and %w", m.getPartPath(directory, group.Index, part.Number), ErrCutLost)
+			}
+		}
+	}
+	return nil
 }
 
 func (m *Manifest) requireSameID(directory string, stored *Manifest) error {

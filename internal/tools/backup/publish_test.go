@@ -65,3 +65,25 @@ func TestBackupIsNotPublishedWhileAnotherHasClaimedItsLocation(t *testing.T) {
 	require.ErrorContains(t, err, "another backup is being written there")
 	require.NoFileExists(t, filepath.Join(directory, "manifest.json"))
 }
+
+func TestBackupIsNotPublishedIfAPartHasBeenDeleted(t *testing.T) {
+	for name, groups := range map[string][]int{"all groups": nil, "one group": {0}} {
+		t.Run(name, func(t *testing.T) {
+			cluster, replicas := startMockCluster(t, 2)
+			directory := t.TempDir()
+			replicas[0].beforeHoldCut.Store(new(func(request *adminv1.HoldCutRequest) error {
+				if request.LeaseS == 0 { // Group 0 is copied.
+					assert.NoError(t, os.RemoveAll(filepath.Join(directory, "group-0000-000000.rows")))
+				}
+				return nil
+			}))
+			for range 2 {
+				_, err := cluster.Create(t.Context(), directory, backup.Options{Slot: 2, Groups: groups})
+				require.ErrorContains(t, err, "group-0000-000000.rows was deleted")
+				require.ErrorIs(t, err, backup.ErrCutLost)
+			}
+			require.NoFileExists(t, filepath.Join(directory, "manifest.json"))
+			require.NoFileExists(t, filepath.Join(directory, "group-0000.final.json"))
+		})
+	}
+}
