@@ -12,6 +12,9 @@ import (
 	"github.com/gofrs/flock"
 )
 
+// A write deletes the files that have its path and one of these suffixes, so no output may have such a name.
+const temporarySuffix, lockSuffix = ".forestamp-tmp", ".forestamp-lock"
+
 // ErrLocked is the error of LockFile if the lock is held.
 var ErrLocked = errors.New("the file is locked")
 
@@ -35,7 +38,7 @@ func acquireLock(path string) (*flock.Flock, error) {
 }
 
 // CreateFile is ReplaceFile for a path that must not exist. It fails at once while another CreateFile of path runs.
-// A crash can also leave path+".tmp.lock", which the next call for path deletes.
+// A crash can also leave path+lockSuffix, which the next call for path deletes.
 func CreateFile(path string, write func(io.Writer) error) error {
 	requireAbsence := func() error {
 		_, err := os.Lstat(path)
@@ -49,7 +52,7 @@ func CreateFile(path string, write func(io.Writer) error) error {
 	if err := requireAbsence(); err != nil {
 		return err
 	}
-	unlock, err := lockTemporaryFile(path + ".tmp.lock")
+	unlock, err := lockTemporaryFile(path + lockSuffix)
 	if err != nil {
 		return fmt.Errorf("lock %s, which another command may be writing: %w", path, err)
 	}
@@ -91,9 +94,16 @@ func CreateDirectory(path string) error {
 }
 
 // ReplaceFile atomically and durably sets the contents of path to the output of write.
-// A crash can leave path+".tmp", which the next call for path replaces. Concurrent calls for one path need a lock.
+// A crash can leave path+temporarySuffix, which the next call for path replaces. Concurrent calls for one path need a lock.
 func ReplaceFile(path string, write func(io.Writer) error) error {
-	temporaryPath := path + ".tmp"
+	if extension := filepath.Ext(path); extension == temporarySuffix || extension == lockSuffix {
+		return fmt.Errorf("%s has the extension %s, which is reserved for temporary files; choose another path", path, extension)
+	}
+	return ReplaceFileThrough(path, path+temporarySuffix, write)
+}
+
+// ReplaceFileThrough is ReplaceFile for a directory whose names the caller controls. It deletes any file at temporaryPath.
+func ReplaceFileThrough(path, temporaryPath string, write func(io.Writer) error) error {
 	if err := os.Remove(temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

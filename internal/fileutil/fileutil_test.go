@@ -42,21 +42,21 @@ func TestReplaceFileKeepsContentsAfterFailedWrite(t *testing.T) {
 			return errors.Join(err, writeErr)
 		})
 	}
-	require.NoError(t, os.WriteFile(path+".tmp", []byte("leftover of a crash"), 0o600))
+	require.NoError(t, os.WriteFile(path+".forestamp-tmp", []byte("leftover of a crash"), 0o600))
 	require.NoError(t, replaceContents("first", nil))
 	require.ErrorIs(t, replaceContents("second", syscall.ENOSPC), syscall.ENOSPC)
 
 	contents, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, "first", string(contents))
-	require.NoFileExists(t, path+".tmp")
+	require.NoFileExists(t, path+".forestamp-tmp")
 }
 
 func TestCreateFileNeitherReplacesAFileNorDisturbsAnotherWriter(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "export")
 	writeNothing := func(io.Writer) error { return nil }
-	for _, suffix := range []string{".tmp", ".tmp.lock"} {
+	for _, suffix := range []string{".forestamp-tmp", ".forestamp-lock"} {
 		require.NoError(t, os.WriteFile(path+suffix, []byte("of a killed command"), 0o600))
 	}
 	require.NoError(t, CreateFile(path, func(file io.Writer) error {
@@ -75,5 +75,22 @@ func TestCreateFileNeitherReplacesAFileNorDisturbsAnotherWriter(t *testing.T) {
 		data, err := os.ReadFile(filepath.Join(directory, entry.Name()))
 		require.NoError(t, err)
 		require.Equal(t, "first", string(data))
+	}
+}
+
+func TestWriteKeepsTheUsersFilesWithSimilarNames(t *testing.T) {
+	for _, writeFile := range []func(string, func(io.Writer) error) error{CreateFile, ReplaceFile} {
+		path, writeNothing := filepath.Join(t.TempDir(), "export"), func(io.Writer) error { return nil }
+		otherPaths := []string{path + ".tmp", path + ".tmp.lock", path + ".lock"}
+		for _, otherPath := range otherPaths {
+			require.NoError(t, writeFile(otherPath, writeNothing))
+		}
+		require.NoError(t, writeFile(path, writeNothing))
+		for _, otherPath := range otherPaths {
+			require.FileExists(t, otherPath)
+		}
+		for _, suffix := range []string{".forestamp-tmp", ".forestamp-lock"} {
+			require.ErrorContains(t, writeFile(path+suffix, writeNothing), "reserved for temporary files")
+		}
 	}
 }

@@ -62,7 +62,7 @@ func StreamFile(ctx context.Context, path string, write func(io.Writer) error) e
 	if err := fileutil.CreateDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return fileutil.ReplaceFile(path, write)
+	return fileutil.ReplaceFileThrough(path, path+".tmp", write)
 }
 
 // WriteFile is StreamFile for data in memory.
