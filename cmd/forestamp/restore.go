@@ -105,6 +105,9 @@ func (r *restoreCommand) openLocation(location string, instant *pointFlags) (err
 }
 
 func (r *restoreCommand) verifyLocation() error {
+	if r.point != nil {
+		defer r.point.PinUntilReleased(r.Context())()
+	}
 	if err := r.verifyFiles(0); err != nil || r.point == nil {
 		return err
 	} else if err := r.point.VerifyChanges(r.Context(), r.ErrOrStderr()); err != nil {

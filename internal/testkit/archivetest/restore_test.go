@@ -128,20 +128,25 @@ func TestNoRetryAppliesTwiceAndBadInputLoadsNothing(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	for group, expectedPinCount := range []int{1, 0} {
 		target.requireSuccess("restore", f.location, "--at", position.String(), "--groups", fmt.Sprint(group))
-		pins, err := os.ReadDir(filepath.Join(f.location, "pins"))
+		pins, err := filepath.Glob(filepath.Join(f.location, "pin-*"))
 		require.NoError(t, err)
 		require.Len(t, pins, expectedPinCount)
 	}
-	for _, transaction := range included {
-		var failure *client.Error
-		_, err := target.RetryCommit(committer, transaction)
-		require.ErrorAs(t, err, &failure)
-		require.Equal(t, client.CodeExpired, failure.Code)
+	undividedTarget := f.newTarget(t, 1)
+	undividedTarget.requireSuccess("restore", f.location, "--at", position.String())
+	for _, target := range []*fixture{target, undividedTarget} {
+		committer := target.ConnectClient(0)
+		for _, transaction := range included {
+			var failure *client.Error
+			_, err := target.RetryCommit(committer, transaction)
+			require.ErrorAs(t, err, &failure)
+			require.Equal(t, client.CodeExpired, failure.Code)
+		}
+		target.RequireCommit(committer, excluded)
+		count, err := committer.Get(target.NewTimeoutContext(), "count")
+		require.NoError(t, err)
+		require.Equal(t, "3", string(count.Value))
 	}
-	target.RequireCommit(committer, excluded)
-	count, err := committer.Get(target.NewTimeoutContext(), "count")
-	require.NoError(t, err)
-	require.Equal(t, "3", string(count.Value))
 }
 
 func TestGapIsReportedAndEndsWithANewBase(t *testing.T) {

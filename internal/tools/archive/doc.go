@@ -6,7 +6,8 @@
 //
 //   - archive-v1-CLUSTER_ID: Its name has the format version and the cluster. Without it, the checksums of the changes select among the clusters of the bases.
 //   - bases/NAME/: A backup.
-//   - pins/SLOT-EXPIRY-RANDOM-CLUSTER_ID: Until EXPIRY, in Unix seconds, a restore into that cluster needs the base at SLOT and the later changes.
+//   - pin-SLOT-EXPIRY-RANDOM-CLUSTER_ID: Until EXPIRY, in Unix seconds, a restore into that cluster needs the base at SLOT and the later changes.
+//     An export or a verification has "reader" as CLUSTER_ID.
 //   - changes/HOUR/AFTER-THROUGH-RANDOM.changes: The transactions of the slots above AFTER up to THROUGH, in the encoding of package feed,
 //     as one Zstandard frame. Then the SHA-256 of the line CLUSTER_ID AFTER THROUGH and that frame. If one is damaged, delete it, and any
 //     overlapping files are used.

@@ -145,6 +145,7 @@ func (p *Point) ReadChanges(ctx context.Context, log io.Writer) (err error) {
 
 // VisitRows is backup.VisitBackupRows for the Point.
 func (p *Point) VisitRows(ctx context.Context, patterns feed.Patterns, log io.Writer, visit func(txn.Row) error) (token string, _ error) {
+	defer p.PinUntilReleased(ctx)()
 	if err := p.ReadChanges(ctx, log); err != nil {
 		return "", err
 	}

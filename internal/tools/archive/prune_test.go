@@ -2,6 +2,7 @@ package archive
 
 import (
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/protocol/feed"
 	"github.com/forestamp/forestamp/internal/tools/objectstore"
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // newPrunableHistory returns one with the bases "old" and "new", of which a retention of 0 needs only the second.
@@ -86,19 +88,60 @@ func TestPruneKeepsTheFilesOfAnUnfinishedRestore(t *testing.T) {
 	h := newPrunableHistory(t)
 	point, err := h.readCatalog().FindPoint(t.Context(), formatSlot(lastSlot), "old")
 	require.NoError(t, err)
-	catalog := h.readCatalog() // The restore begins after this listing.
+	catalog, unpinnedNames := h.readCatalog(), listNames(t, h.Location) // The restore begins after this listing.
 	point.StartPin(t.Context(), "target", io.Discard).Stop()
 	require.NoError(t, point.StartPin(t.Context(), "target", io.Discard).RemoveOwnFiles(t.Context()))
 	require.NoError(t, point.StartPin(t.Context(), "other", io.Discard).RemoveAllFiles(t.Context()))
 	_, err = catalog.Prune(t.Context(), 0)
-	require.ErrorContains(t, err, "an unfinished restore needs the base as of "+formatSlot(firstSlot))
+	require.ErrorContains(t, err, "an unfinished restore or export needs the base as of "+formatSlot(firstSlot))
 	require.NoError(t, point.VerifyChanges(t.Context(), io.Discard))
 	require.NoError(t, point.Manifest.ListFiles(point.BaseDirectory, 0).Verify(t.Context(), io.Discard))
 
 	require.NoError(t, point.StartPin(t.Context(), "target", io.Discard).RemoveAllFiles(t.Context()))
-	require.NoError(t, objectstore.WriteFile(t.Context(), h.getPinPath("1-1-00000000-expired"), nil))
+	require.NoError(t, objectstore.WriteFile(t.Context(), filepath.Join(h.Location, "pin-1-1-00000000-expired"), nil))
 	_, err = catalog.Prune(t.Context(), 0)
 	require.NoError(t, err)
 	require.Equal(t, []string{"new"}, listNames(t, h.getBasePath("")))
-	require.Empty(t, listNames(t, h.getPinPath("")))
+	require.Equal(t, unpinnedNames, listNames(t, h.Location))
+}
+
+// The archiver may run as another user, who could neither list nor empty a directory of the restore.
+func TestPinCreatesNoDirectory(t *testing.T) {
+	t.Parallel()
+	h := newPrunableHistory(t)
+	listDirectories := func() (paths []string) {
+		require.NoError(t, filepath.WalkDir(h.Location, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.IsDir() {
+				paths = append(paths, path)
+			}
+			return err
+		}))
+		return paths
+	}
+	expected := listDirectories()
+	point, err := h.readCatalog().FindPoint(t.Context(), formatSlot(lastSlot), "old")
+	require.NoError(t, err)
+	point.StartPin(t.Context(), "target", io.Discard).Stop()
+	require.Equal(t, expected, listDirectories())
+}
+
+func TestPruneWaitsForAnExport(t *testing.T) {
+	t.Parallel()
+	h := newPrunableHistory(t)
+	catalog := h.readCatalog()
+	point, err := catalog.FindPoint(t.Context(), formatSlot(lastSlot), "old")
+	require.NoError(t, err)
+	defer point.Close()
+	var pruneErr error
+	_, err = point.VisitRows(t.Context(), feed.Patterns{}, io.Discard, func(txn.Row) error {
+		if pruneErr == nil {
+			_, pruneErr = catalog.Prune(t.Context(), 0)
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	require.ErrorContains(t, pruneErr, "needs the base as of "+formatSlot(firstSlot))
+	_, err = catalog.Prune(t.Context(), 0)
+	require.NoError(t, err)
+	require.Equal(t, []string{"new"}, listNames(t, h.getBasePath("")))
 }
