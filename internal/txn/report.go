@@ -88,6 +88,8 @@ type ReportInput struct {
 	// OmittedBytes is the size of the needed values that Keys lacks. It must be 0
 	// unless the needed values exceed MaxReadBytes or the allowance.
 	OmittedBytes int
+	// OmittedRepeatedBytes sums the size of each of those values times its RepeatCount.
+	OmittedRepeatedBytes int
 	// Scans holds the local elements of Program.Scans, in order. It may end early
 	// once its size exceeds MaxReadBytes, and is ignored if the values exceed the allowance, unless Program.SumsReads.
 	Scans []ScanResult
@@ -114,7 +116,7 @@ func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
 	if program.IsRefused() {
 		return Report{byte(program.refusal)}
 	}
-	readBytes, repeatedBytes, states := input.OmittedBytes, 0, input.Keys
+	readBytes, repeatedBytes, states := input.OmittedBytes, input.OmittedRepeatedBytes, input.Keys
 	for i := range program.Keys {
 		if program.IsLocal(i) {
 			if program.Keys[i].Need != NeedVersion {

@@ -20,10 +20,13 @@ Failing the call at the coordinator, from the sizes of an excluded attempt, was 
 
 **Cost.** A program flag in version 6. A valid request whose values in one group exceed 8 MiB divided by its group count takes one more attempt.
 
+**A regression of the fix.** A model-run test stopped all replicas of a group with one read that got three values of 1 MiB twice. Execution counted the repetitions of values that it had not loaded, and
+so loaded none for a measurement. The report counted only those of loaded values, found the allowance met, and panicked. It now gets both sums, so it is equal on all replicas whatever they have loaded.
+
 **What remains.** All of it is linear in the group count.
 
 - Every participant of a write needs the values that it reads: a write with gets of 4 MB in 22 groups sent 90 MiB. At version 5, an oversized write still sends up to 8 MiB between each pair of groups.
 - In the log, each group scans up to the limit before the sum is known. 1,024 scans of 9,000 short keys took 5 s with 22 nodes on 8 busy cores, and 12 such callers were mostly refused. No unrelated put was.
   Ending the scans at the allowance would cost a valid request up to five more attempts.
 
-**Tests.** `TestOversizedReadOfManyGroupsSendsLessThanTheLimit`, `TestLargeReadOfManyGroupsSendsItsValuesOnlyToTheHomeGroup` and `TestMeasurementsFailARequestOnlyIfTheirSumExceedsTheLimit`.
+**Tests.** `TestRepeatedGetsOfValuesThatAreNotLoadedAreMeasured`, `TestOversizedReadOfManyGroupsSendsLessThanTheLimit`, `TestLargeReadOfManyGroupsSendsItsValuesOnlyToTheHomeGroup` and `TestMeasurementsFailARequestOnlyIfTheirSumExceedsTheLimit`.

@@ -291,7 +291,7 @@ func (e *Executor) reportLocalRead(r *localRead, omittedBytes int) {
 	answer := wire.ReadAnswer{First: e.getSystemChangeSlot(), Last: r.slot}
 	input := txn.ReportInput{Keys: r.states, OmittedBytes: omittedBytes}
 	for i, key := range r.states {
-		if key.Version != 0 {
+		if input.OmittedRepeatedBytes += int(r.keys[i].omittedBytes) * int(r.keys[i].RepeatCount); key.Version != 0 {
 			answer.First = max(answer.First, getVersionSlot(key.Version))
 		} else {
 			answer.First = max(answer.First, e.findLastWrite(r.keys[i].partition))

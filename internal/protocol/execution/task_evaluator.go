@@ -73,6 +73,9 @@ func (v *taskEvaluator) setOwnReport(t *task) {
 		*report = txn.ExpiredReport
 	default:
 		input := txn.ReportInput{WriteVersion: t.version, Keys: v.listKeyStates(t), Scans: t.scans, OmittedBytes: t.omittedBytes, StoredResult: t.getStoredResult()}
+		for i := 0; t.omittedBytes > 0 && i < len(t.keys); i++ {
+			input.OmittedRepeatedBytes += int(t.keys[i].getCurrent().omittedBytes) * int(t.keys[i].repeatCount)
+		}
 		*report = v.evaluation.BuildReport(&t.program, &input)
 	}
 }

@@ -103,3 +103,19 @@ func TestComparedValuesAreSentOnlyInReports(t *testing.T) {
 		require.Equal(s.t, 1, s.readCounter(s.hosts[0]))
 	})
 }
+
+// Only the repetitions exceed the first allowance, so a replica that has not loaded the values must count those too.
+func TestRepeatedGetsOfValuesThatAreNotLoadedAreMeasured(t *testing.T) {
+	runCostScript(t, func(s *costScript) {
+		s.activateMaxVersion()
+		value := s.value[:12<<10]
+		s.commitOnce(s.hosts[0], s.newRequest(txn.Request{Operations: []txn.Operation{{Kind: txn.Put, Key: s.gets[5][0].Key, Value: value}}}, s.hosts[0]))
+		reads := slices.Concat(slices.Repeat(s.gets[5][:1], 100), s.newCounterRequest(txn.Get).Operations)
+		write := txn.Request{Operations: append(slices.Clone(reads), s.newCounterRequest(txn.Add).Operations...)}
+		for range 24 { // The simulated store omits the values of every eighth load.
+			for _, request := range []txn.Request{{Operations: reads}, {Operations: reads, Snapshot: &txn.SnapshotRead{}}, write} {
+				require.Equal(s.t, value, s.requireCost("repeated gets", request, txn.FailureNone, txn.MaxReadBytes).Operations[99].Value)
+			}
+		}
+	})
+}
