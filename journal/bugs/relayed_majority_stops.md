@@ -9,6 +9,6 @@
 **Fix.** [Announcements are relayed](blocked_link_beside_copying_replica.md). A replica whose majority has only relay paths takes the confirmed time of the other groups in its region.
 That still keeps one wrong clock from closing slots far ahead. A node of the fifth release sends none, and the group then stops as before.
 
-**What remains.** Clock samples, records and snapshots need a direct link within the group. A replica that starts or is far behind needs one to a current peer.
+**What remains.** Clock samples, records and snapshots need a direct link within the group. A replica that starts or is far behind needs one to a current peer, which `simulation.TestReplicaThatStartsWithoutADirectLinkToItsGroupCounts` shows as an expected failure.
 
 **Test.** `simulation.TestMajorityThatIsConnectedOnlyThroughAnotherGroupCommits`.

@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -24,5 +26,24 @@ func TestMajorityThatIsConnectedOnlyThroughAnotherGroupCommits(t *testing.T) {
 		require.True(t, tryTransfer(), "group 0 commits nothing although nodes 0 and 2 have a path through group 1")
 		unblockLinks()
 		require.True(t, tryTransfer())
+	})
+}
+
+func TestReplicaThatStartsWithoutADirectLinkToItsGroupCounts(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 2), func(s *script) {
+		s.warmUp()
+		unblockLinks := s.network.blockLinks(func(from, to topology.NodeID) bool { return max(from, to) == 2 })
+		s.crashHost(s.hosts[2], 0)
+		s.restartHost(s.hosts[2])
+		s.runFor(20 * time.Second)
+		s.crashHost(s.hosts[1], 0)
+		s.runFor(5 * time.Second)
+		var violation error
+		if s.commitWithRetries(newTransfer(s.drawAccount(0), s.drawAccount(0)), s.hosts[0], 20*time.Second, true) == nil {
+			violation = errors.New("group 0 commits nothing although nodes 0 and 2 have a path through group 1")
+		}
+		knownbug.ExpectFailure(t, "relayed_majority_stops", violation)
+		unblockLinks()
 	})
 }
