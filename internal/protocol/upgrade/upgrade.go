@@ -156,6 +156,9 @@ func (n *Node) ListEarlierPeers(version int) (peers []topology.NodeID) {
 	return peers
 }
 
+// ForgetPeer removes a peer of ListEarlierPeers that is no longer a member, and has stopped.
+func (n *Node) ForgetPeer(peer topology.NodeID) { n.lastPeerVersions[peer] = 0 }
+
 // Promise binds the node to the releases that support attempt.Version. A member's own promise does not bind an
 // empty disk that replaces it, so the node also requires that it has no connection to an earlier release.
 func (n *Node) Promise(attempt Attempt) error {

@@ -192,7 +192,14 @@ func (t *Tracker) probeEarlierPeers(version int) {
 	defer cancel()
 	var probes sync.WaitGroup
 	for _, peer := range peers {
-		probes.Go(func() { _ = t.Transport.Probe(ctx, peer) }) // After a failure, the promise is refused.
+		probes.Go(func() {
+			// After a failure, the promise is refused. A removed node votes no more, and only serves the change feed while it runs.
+			if t.Transport.Probe(ctx, peer) != nil && t.GetLayout().IsGroupRemoved(t.Layout.GetGroup(peer)) {
+				t.mutex.Lock()
+				defer t.mutex.Unlock()
+				t.node.ForgetPeer(peer)
+			}
+		})
 	}
 	probes.Wait()
 }

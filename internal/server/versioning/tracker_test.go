@@ -153,6 +153,19 @@ func TestRollbackDuringFinalizeCancelsIt(t *testing.T) {
 	}
 }
 
+func TestOnlyARemovedNodeOfTheEarlierReleaseMayBeUnreachable(t *testing.T) {
+	g := startGroup(t)
+	tracker := g.trackers[0]
+	require.NoError(t, tracker.CheckVersions(tracker.Layout.GetNode(0, 1), upgrade.Versions{Supported: earlierRelease}))
+	tracker.SetLayout(tracker.Layout.WithChanges(1, []topology.GroupPhase{topology.Active, topology.Active}, nil))
+	_, err := tracker.FinalizeUpgrade()
+	require.ErrorContains(t, err, "ran an earlier release")
+	tracker.SetLayout(tracker.Layout.WithChanges(1, []topology.GroupPhase{topology.Active, topology.Removed}, nil))
+	response, err := tracker.FinalizeUpgrade()
+	require.NoError(t, err)
+	require.EqualValues(t, 6, response.ActiveVersion)
+}
+
 func TestFinalizeStartsAgainAfterAnUnrelatedChangeOfTheState(t *testing.T) {
 	g := startGroup(t)
 	g.beforeUpdate = func(index int) (err error) {
