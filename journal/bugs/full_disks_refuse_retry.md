@@ -6,8 +6,8 @@
 
 **Cause.** Admission refused every request that adds data, before any attempt could find its stored result.
 
-**Fix.** Such a call becomes a lookup, which returns the stored result or else the same refusal. The vote log holds a lookup until the next flush, so all coordinators together send at most 256 KiB of them per second.
-Beyond that a call is refused at once, and a later retry gets its turn.
+**Fix.** Such a call becomes a lookup, which returns the stored result or else the same refusal. The vote log holds a lookup until the next flush, so [their rate is limited](refused_puts_fill_disk.md).
+Beyond it a call is refused at once, and a later retry gets its turn.
 
 Looking up only the IDs from before the disks filled was rejected: a coordinator does not know that time after a restart, and a client's clock may be ahead.
 

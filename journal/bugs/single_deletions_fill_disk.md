@@ -10,7 +10,7 @@ Deletions that also read their keys did the same far sooner.
 **Fix.** Below twice the `disk-full` threshold, each node computes the rate of results that its disk permits: a quarter per second of the free space above three quarters of the headroom,
 plus a quarter of the headroom per lifetime of a result. The second term keeps deletions going, and cannot reach the floor of flushes. Heartbeats carry the rate of a majority to all coordinators, which share it.
 A deletion reserves its largest possible result, and is charged the actual one. Beyond the rate it waits as in an overload, and is then `OVERLOADED`.
-Version 5 has no such field, so until the upgrade is finalized each `disk-full` group gets 6 MiB per request window.
+Version 5 has no such field, so until the upgrade is finalized a coordinator [estimates the rate](upgrade_limits_deletions.md).
 
 | option | why not |
 | --- | --- |

@@ -6,4 +6,4 @@
 and the group waits until space is added.
 
 **Why the rule stays.** A replica whose store is behind looks the same to the log, and its chunks would take the last block from the flush that frees them. Puts are refused at twice that free space,
-and [deletions are limited](single_deletions_fill_disk.md) above it, so the state needs a burst at the moment that the quorum is lost, or another program's files. No fix was built.
+and [deletions](single_deletions_fill_disk.md) and [lookups](refused_puts_fill_disk.md) are limited above it, so the state needs a burst at the moment that the quorum is lost, or another program's files. No fix was built.

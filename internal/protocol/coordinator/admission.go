@@ -65,8 +65,7 @@ type admission struct {
 	frontiers  []frontierSample // By group.
 	// outageWindow has no limit. It queues the calls that exceed the budget of an outage.
 	outageWindow window
-	deletions    []*deletionBudget    // By group.
-	lookups      protocol.TokenBucket // See lookUpIfLowOnSpace.
+	deletions    []*deletionBudget // By group.
 	waiting      waitingCalls
 	// responses limits the calls with large responses, which thus cause no refusal of others.
 	responses       window
@@ -206,7 +205,7 @@ func (c *Coordinator) findRefusal(pending *call, kind admissionKind) (full *wind
 	if c.exceedsOutageBudget(&pending.plan) {
 		full = &c.admission.outageWindow
 	}
-	if budget := c.findDeletionBudget(&pending.plan); budget != nil && !budget.hasRoom(kind) {
+	if budget := c.findDeletionBudget(pending); budget != nil && !budget.hasRoom(kind) {
 		full = &budget.window
 	}
 	if err := c.findUnavailability(pending); err != nil {
@@ -232,9 +231,7 @@ func (c *Coordinator) findUnavailability(pending *call) (err *txn.Error) {
 			err = errPartitionBlocked
 		}
 	}
-	if pending.spaceRefusal == nil {
-		err = cmp.Or(c.findSpaceRefusal(&pending.plan), err)
-	}
+	err = cmp.Or(c.findSpaceRefusal(&pending.plan), err)
 	if index := slices.IndexFunc(pending.plan.Groups, c.context.IsGroupBlocked); index >= 0 {
 		err = newRefusal(txn.CodeUnavailable, fmt.Sprintf("replica group %d has no reachable quorum or is backlogged", pending.plan.Groups[index]), unavailableRetryAfter)
 	}

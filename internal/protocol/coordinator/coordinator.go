@@ -69,6 +69,8 @@ type callState struct {
 	placement             *topology.Placement // That of plan, or nil.
 	shape                 outputShape
 	deletionBudget        *deletionBudget // That in which it holds a reservation, or nil.
+	countsOutputs         bool            // That budget is charged for its outputs. See version5ResultBytes.
+	refusedPlan           *txn.Plan       // That of the write whose result plan looks up, or nil.
 	spaceRefusal          *txn.Error      // The error of a call that is a lookup for lack of space, if it finds no result.
 	cost, responseCost    int
 	hasLargeResponse      bool
@@ -229,7 +231,7 @@ func (c *Coordinator) submitCall(submitted *txn.Call) {
 		token: submitted.Token, hedge: submitted.Hedge && !pending.plan.ReadOnly, cost: getCost(&pending.plan), hasResultMemory: submitted.HasResultMemory,
 		submittedAt: now, admittedAt: now, deadline: now + min(cmp.Or(submitted.Timeout, defaultTimeout), maxTimeout),
 	}
-	c.lookUpIfLowOnSpace(pending)
+	c.lookUpIfRefused(pending)
 	if submitted.IsBulk && !pending.plan.ReadOnly && (len(pending.plan.Groups) == 1 || pending.plan.IsImportBatch()) {
 		pending.isBulk, pending.cost = true, 0 // Its flow limits it, so it takes no share of the other calls' windows.
 	}
@@ -352,7 +354,7 @@ func (c *Coordinator) handleResult(answered attempt, result *wire.Result, remote
 }
 
 func (c *Coordinator) answerCall(pending *call, result *wire.Result, headroom time.Duration, remote bool) {
-	decoded, err := c.decoder.DecodeResult(&pending.plan, result.Data)
+	decoded, err := c.decoder.DecodeResult(pending.getRequestPlan(), result.Data)
 	if errors.Is(err, txn.ErrLaterFormat) {
 		c.failCall(pending, err.Error())
 		return

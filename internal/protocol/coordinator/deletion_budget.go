@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -15,7 +16,8 @@ const (
 	resultOverheadBytes = 112
 	// deletionBurst is the time for which an unused rate accumulates.
 	deletionBurst = 2 * time.Second
-	// version5ResultBytes is what the results of one request window may take on a disk of unknown size that is low on space.
+	// version5ResultBytes is what the results of one request window may take on a disk of unknown size that is low on space,
+	// without their outputs: one large value would stop all deletions for many seconds.
 	version5ResultBytes = 6 << 20
 )
 
@@ -28,22 +30,24 @@ type deletionBudget struct {
 	balanceBytes  float64
 	reservedBytes int // The largest results that the calls in flight can have.
 	refilledAt    time.Duration
+	lookups       protocol.TokenBucket // See takeLookupBudget.
 }
 
 // getDeletionRate returns the bytes per second of all coordinators, or 0 without a limit.
 func (c *Coordinator) getDeletionRate(group int) float64 {
 	view := c.context.View
-	if view.IsLowOnSpace(group) && view.GetActiveVersion() < wire.Version6 {
+	if view.Groups[group].DeletionRate == 0 && view.IsLowOnSpace(group) && view.GetActiveVersion() < wire.Version6 {
 		return version5ResultBytes / c.context.RequestWindow.Seconds()
 	}
 	return float64(view.Groups[group].DeletionRate)
 }
 
-// findDeletionBudget returns the current budget that limits plan, or nil.
-func (c *Coordinator) findDeletionBudget(plan *txn.Plan) *deletionBudget {
+// findDeletionBudget returns the current budget that limits pending, or nil.
+func (c *Coordinator) findDeletionBudget(pending *call) *deletionBudget {
+	plan := &pending.plan
 	group := plan.Groups[0]
 	rate := c.getDeletionRate(group)
-	if rate == 0 || plan.ReadOnly || plan.Transfer != nil || plan.AddsData() || plan.IsSystemOnly() {
+	if rate == 0 || plan.ReadOnly || plan.Transfer != nil || pending.spaceRefusal != nil || plan.AddsData() || plan.IsSystemOnly() {
 		return nil
 	}
 	budget, now := c.admission.deletions[group], c.context.Now
@@ -60,20 +64,26 @@ func (b *deletionBudget) hasRoom(kind admissionKind) bool {
 
 // reserveResult follows the admission of pending.
 func (c *Coordinator) reserveResult(pending *call) {
-	if budget := c.findDeletionBudget(&pending.plan); budget != nil {
-		pending.deletionBudget = budget
+	if budget := c.findDeletionBudget(pending); budget != nil {
+		pending.deletionBudget, pending.countsOutputs = budget, c.context.View.Groups[pending.plan.Groups[0]].DeletionRate != 0
 		budget.reservedBytes += getMaxResultBytes(pending)
 	}
 }
 
 // getMaxResultBytes counts the outputs at their limits, because one burst of large results would precede any estimate.
 func getMaxResultBytes(pending *call) int {
+	if !pending.countsOutputs {
+		return resultOverheadBytes + len(pending.plan.Operations)
+	}
 	return resultOverheadBytes + min(len(pending.plan.Operations)+pending.shape.count*txn.MaxValueBytes, txn.MaxWriteResponseBytes)
 }
 
 // settleResult ends the reservation of pending, if it has one, and charges a result with dataBytes.
 func settleResult(pending *call, dataBytes int) {
 	if budget := pending.deletionBudget; budget != nil {
+		if !pending.countsOutputs {
+			dataBytes = len(pending.plan.Operations)
+		}
 		budget.reservedBytes -= getMaxResultBytes(pending)
 		budget.balanceBytes -= float64(resultOverheadBytes + dataBytes)
 		pending.deletionBudget = nil

@@ -70,3 +70,14 @@ func TestDeletionThatReadsReservesItsLargestResult(t *testing.T) {
 		require.Nil(t, h.takeReply().Err)
 	}
 }
+
+func TestVersion5ChargesNoOutputsAgainstADiskOfUnknownSize(t *testing.T) {
+	h := newHarness(t)
+	h.context.RequestWindow = 5 * time.Minute
+	h.setLowOnSpace(homeGroup)
+	h.runFor(time.Minute)
+	for range 10 {
+		h.submitCall(txn.Call{Request: &txn.Request{ID: h.newRequest(txn.Get).ID, Operations: []txn.Operation{{Kind: txn.Get, Key: homeKey}, {Kind: txn.Delete, Key: homeKey}}}})
+	}
+	require.Equal(t, 10, h.getAdmittedCount())
+}

@@ -12,8 +12,12 @@ import (
 // node that has followed a step of cluster time that this one has missed, or while the wall clocks confirmed that time. Its attempts are
 // therefore lookups, and it is refused only if its home group has no result for it.
 
-// All coordinators together send lookupBytesPerSecond of lookups to groups that are low on space, because the vote log holds them until a flush.
-const lookupBytesPerSecond, lookupOverheadBytes = 256 << 10, 256
+const (
+	// maxLookupBytesPerSecond bounds what all coordinators add to a group's vote log for the writes that full disks refuse.
+	maxLookupBytesPerSecond = 256 << 10
+	// lookupOverheadBytes is the page to which the vote log pads an append.
+	lookupOverheadBytes = 4 << 10
+)
 
 // maxRequestLead bounds how long a stored result can outlast the request window.
 // It is generous because an ID made while cluster time was wrongly ahead must
@@ -48,18 +52,35 @@ func (c *Coordinator) validateNewWrite(plan *txn.Plan) *txn.Error {
 	return c.findTimeRefusal(plan)
 }
 
-// lookUpIfLowOnSpace turns a new call that a full disk refuses into a lookup, within a rate, because it may be the retry of a committed write.
-func (c *Coordinator) lookUpIfLowOnSpace(pending *call) {
-	refusal, rate := c.findSpaceRefusal(&pending.plan), float64(lookupBytesPerSecond/max(c.context.View.CoordinatorCount, 1))
-	if refusal != nil && c.admission.lookups.Take(c.context.Now, pending.plan.Size+lookupOverheadBytes, rate, rate) {
-		pending.plan.IsLookup, pending.spaceRefusal = true, refusal
+// lookUpIfRefused turns a new write that is invalid here, or that a full disk refuses, into a lookup. Beyond
+// the rate of takeLookupBudget, the latter keeps its plan, and admission refuses it.
+func (c *Coordinator) lookUpIfRefused(pending *call) {
+	spaceRefusal := c.findSpaceRefusal(&pending.plan)
+	if pending.plan.Transfer != nil || !pending.plan.IsLookup && spaceRefusal == nil {
+		return
+	}
+	write := pending.plan
+	lookup := c.planner.BuildLookupPlan(&write, c.context.Layout)
+	if spaceRefusal == nil || c.takeLookupBudget(&lookup) {
+		pending.plan, pending.refusedPlan, pending.spaceRefusal = lookup, &write, spaceRefusal
 	}
 }
 
+// takeLookupBudget limits lookups to the deletion rate of their home group, which falls with its free space.
+// That rate permits data that stays for the request window, whereas the next flush frees a lookup.
+func (c *Coordinator) takeLookupBudget(lookup *txn.Plan) bool {
+	group := lookup.Groups[0]
+	rate := min(cmp.Or(c.getDeletionRate(group), maxLookupBytesPerSecond), maxLookupBytesPerSecond) / float64(c.getShareCount(group))
+	return c.admission.deletions[group].lookups.Take(c.context.Now, lookup.Size+lookupOverheadBytes, rate, rate)
+}
+
+// getRequestPlan returns the plan of the request as it was submitted.
+func (pending *call) getRequestPlan() *txn.Plan { return cmp.Or(pending.refusedPlan, &pending.plan) }
+
 // newMismatchError returns the error of a call with txn.VerdictIDReused.
 func (c *Coordinator) newMismatchError(pending *call) *txn.Error {
-	plan := &pending.plan
-	if plan.IsLookup {
+	plan := pending.getRequestPlan()
+	if pending.plan.IsLookup {
 		return cmp.Or(c.validateNewWrite(plan), pending.spaceRefusal, errClockStepped)
 	}
 	return &txn.Error{Code: txn.CodeIDReused, Message: fmt.Sprintf("request ID %v belongs to a different request", plan.ID)}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -85,10 +86,46 @@ func TestRetryOfACommittedWriteIsAnsweredWhileAGroupIsLowOnSpace(t *testing.T) {
 	stored.Verdict = txn.VerdictDuplicate
 	h.receiveResult(0, stored)
 	require.True(t, h.takeReply().Result.IsCommitted())
+}
 
-	large := h.newRequest(txn.Put)
-	large.Operations[0].Value = make([]byte, txn.MaxValueBytes)
-	require.True(t, h.isRequestAdmitted(large))
-	require.False(t, h.isRequestAdmitted(h.newRequest(txn.Add)), "the lookups have exceeded their rate")
-	h.requireError(txn.CodeUnavailable)
+func TestLookupHoldsOnlyTheHomeKeyOfItsWrite(t *testing.T) {
+	for name, refuse := range map[string]func(*harness, *txn.Request){
+		"low on space": func(h *harness, _ *txn.Request) { h.setLowOnSpace(homeGroup) },
+		"future ID":    func(h *harness, request *txn.Request) { request.ID = h.newFutureRequest().ID },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			request := h.newRequest(txn.Put)
+			request.Operations[0].Value = make([]byte, txn.MaxValueBytes)
+			refuse(h, request)
+			h.submitCall(txn.Call{Request: request})
+			encoded := h.takeAttempt().program
+			require.Less(t, len(encoded), 128)
+			program, write := decodeProgram(t, encoded), protocoltest.NewPlan(layout, request)
+			require.NoError(t, program.ValidateSteps())
+			require.Equal(t, []uint16{homeGroup}, program.Groups)
+			require.Equal(t, []any{write.ID, write.Digest, write.LegacyDigest, homeKey}, []any{program.ID, program.Digest, program.LegacyDigest, program.GetHomeKey()})
+		})
+	}
+}
+
+func TestLookupsOfRefusedPutsFollowTheFreeSpaceAndDelayNoDeletion(t *testing.T) {
+	const pageBytes, durationSeconds = 4 << 10, 10
+	for deletionRate, lookupsPerSecond := range map[wire.DeletionRate]int{2 * pageBytes: 2, 20 * pageBytes: 20, 1 << 30: 64} {
+		h := newHarness(t)
+		h.setLowOnSpace(homeGroup)
+		h.context.View.Groups[homeGroup].DeletionRate = deletionRate
+		lookupCount := 0
+		for range durationSeconds * time.Second / time.Millisecond {
+			h.submitCall(txn.Call{Request: h.newRequest(txn.Put)})
+			for h.runTick(); len(h.attempts) > 0; lookupCount++ {
+				h.sendLookupMiss(h.takeAttempt())
+			}
+			for len(h.replies) > 0 {
+				require.Equal(t, txn.CodeUnavailable, h.takeReply().Err.Code)
+			}
+		}
+		require.InEpsilon(t, lookupsPerSecond*(durationSeconds+1), lookupCount, 0.1)
+		require.True(t, h.isRequestAdmitted(h.newRequest(txn.Delete)))
+	}
 }

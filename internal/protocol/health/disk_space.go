@@ -20,7 +20,11 @@ func (m *Monitor) SetLowOnSpace(isLow bool) { m.isLowOnSpace = isLow }
 func (m *Monitor) SetDeletionRate(rate wire.DeletionRate) { m.deletionRate = rate }
 
 // getMajorityDeletionRate returns the highest rate that a majority of the group permits, or all active replicas if those are fewer.
+// The heartbeats of version 5 have no rate, so this node's disk then stands for those of a group that is low on space.
 func (m *Monitor) getMajorityDeletionRate() wire.DeletionRate {
+	if view := m.context.View; view.GetActiveVersion() < wire.Version6 && view.IsLowOnSpace(m.context.Group) {
+		return m.deletionRate
+	}
 	rates := append(make([]wire.DeletionRate, 0, topology.MaxRegionCount), m.deletionRate)
 	for i := range m.column {
 		if m.isActive(&m.column[i]) {

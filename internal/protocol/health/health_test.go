@@ -199,6 +199,19 @@ func TestDeletionRateOfAMajorityReachesEveryNode(t *testing.T) {
 	requireRate(0, 0, 0, 0, 0, 0)
 }
 
+func TestVersion5TakesTheDeletionRateOfAFullGroupFromTheOwnDisk(t *testing.T) {
+	g := protocoltest.StartGrid(t, 3, 1)
+	own := g.GetNode(0, 0)
+	own.HandleInput(protocol.Envelope{Body: protocol.DeletionRate(10)})
+	g.RunFor(silenceTime)
+	require.Zero(t, own.View.Groups[0].DeletionRate)
+	for _, n := range g.Nodes {
+		n.HandleInput(protocol.Envelope{Body: protocol.LowOnSpace(true)})
+	}
+	g.RunFor(silenceTime)
+	require.EqualValues(t, 10, own.View.Groups[0].DeletionRate)
+}
+
 func TestMajorityDurableSlotOfAGroupReachesEveryNode(t *testing.T) {
 	g := protocoltest.StartGrid(t, 5, 2)
 	for region, durable := range []protocol.MajorityDurable{0, 10, 0, 20, 30} {
