@@ -52,13 +52,17 @@ func (c *credentialChain) RetrieveWithCredContext(request *credentials.CredConte
 			c.current = source
 			return value, nil
 		case value.AccessKeyID != "" || value.SecretAccessKey != "":
-			return credentials.Value{}, fmt.Errorf("no credentials: %s: only one of the two keys is set", source.name)
+			return credentials.Value{}, settingError{fmt.Errorf("no credentials: %s: only one of the two keys is set", source.name)}
 		case !source.isOptional:
 			failures = append(failures, source.name+": it has no keys")
 		}
 	}
 	if c.current = nil; len(failures) > 0 {
-		return credentials.Value{}, errors.New("no credentials: " + strings.Join(failures, "; "))
+		err := errors.New("no credentials: " + strings.Join(failures, "; "))
+		if _, hasRole := c.sources[len(c.sources)-1].Provider.(*credentials.IAM); !hasRole { // The service of a role can have an outage.
+			err = settingError{err}
+		}
+		return credentials.Value{}, err
 	}
 	return credentials.Value{SignerType: credentials.SignatureAnonymous}, nil
 }

@@ -45,6 +45,7 @@ func TestCredentialsAreUsedOrTheirErrorIsReported(t *testing.T) {
 				err := WriteFile(t.Context(), testPath, nil)
 				if test.expectedError != "" {
 					require.ErrorContains(t, err, test.expectedError)
+					require.Equal(t, name == "failed container", IsTransient(err))
 					require.Empty(t, authorizations)
 					return
 				}

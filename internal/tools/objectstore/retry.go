@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io/fs"
 	"math/rand/v2"
@@ -32,16 +33,22 @@ var (
 	}
 )
 
+// settingError is caused by the location or the environment, so no repetition can succeed.
+type settingError struct{ error }
+
 // IsTransient reports whether err is an error of this package that an outage of S3 can cause.
+// A request is also repeated after a failure of TLS, but one that has outlasted those attempts is due to a setting.
 func IsTransient(err error) bool {
 	pathError, isOfStorage := errors.AsType[*fs.PathError](err)
-	return isOfStorage && !IsLocal(pathError.Path) && isRetryable(pathError.Err)
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return isOfStorage && !IsLocal(pathError.Path) && isRetryable(pathError.Err) && !isUntrusted && !errors.Is(err, http.ErrSchemeMismatch)
 }
 
 func isRetryable(err error) bool {
 	response, isResponse := errors.AsType[minio.ErrorResponse](err)
 	if !isResponse {
-		return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errObjectReplaced)
+		_, isOfSetting := errors.AsType[settingError](err)
+		return !isOfSetting && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errObjectReplaced)
 	}
 	return slices.Contains(transientCodes, response.Code) || slices.Contains(transientStatuses, response.StatusCode) ||
 		response.StatusCode >= http.StatusInternalServerError && !slices.Contains(permanentStatuses, response.StatusCode)

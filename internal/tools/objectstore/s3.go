@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 // client makes single attempts at requests to one endpoint.
@@ -71,9 +72,11 @@ func addClient(endpoint *url.URL, transport http.RoundTripper) (*client, error) 
 
 // callStorage runs call with the bucket and the key of path, which it cleans as JoinPath does, and repeats it after a transient failure.
 func callStorage(ctx context.Context, operation, path string, call func(client *client, bucket, key string) error) error {
+	bucket, key, _ := strings.Cut(strings.TrimPrefix(JoinPath(path), s3Scheme), "/")
 	client, err := getClient()
-	if err == nil {
-		bucket, key, _ := strings.Cut(strings.TrimPrefix(JoinPath(path), s3Scheme), "/")
+	if err = cmp.Or(err, s3utils.CheckValidBucketName(bucket), s3utils.CheckValidObjectNamePrefix(key)); err != nil {
+		err = settingError{err}
+	} else {
 		err = client.retryCall(ctx, func() error { return call(client, bucket, key) })
 	}
 	if err == nil {

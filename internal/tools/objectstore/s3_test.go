@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,5 +34,25 @@ func TestListingFindsTheFilesOfAnUncleanLocation(t *testing.T) {
 		names, err := ListNames(t.Context(), location)
 		require.NoError(t, err)
 		require.Equal(t, []string{"manifest.json"}, names, location)
+	}
+}
+
+func TestErrorOfASettingIsNotTransient(t *testing.T) {
+	plainServer, untrustedServer := httptest.NewServer(http.NotFoundHandler()), httptest.NewTLSServer(http.NotFoundHandler())
+	defer plainServer.Close()
+	defer untrustedServer.Close()
+	for expectedError, test := range map[string]struct{ endpoint, location string }{
+		"Bucket name":                   {plainServer.URL, "s3://db/prod"},
+		"Object name":                   {plainServer.URL, "s3://backups/\xff"},
+		"expected the storage's URL":    {"", "s3://backups/prod"},
+		"HTTP response to HTTPS client": {strings.Replace(plainServer.URL, "http", "https", 1), "s3://backups/prod"},
+		"failed to verify certificate":  {untrustedServer.URL, "s3://backups/prod"},
+	} {
+		startMockStorage(t, http.NotFound)
+		t.Setenv("AWS_ENDPOINT_URL", "")
+		t.Setenv("AWS_ENDPOINT_URL_S3", test.endpoint)
+		_, err := ListNames(t.Context(), test.location)
+		require.ErrorContains(t, err, expectedError)
+		require.False(t, IsTransient(err), expectedError)
 	}
 }
