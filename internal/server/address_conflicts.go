@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -15,7 +14,7 @@ import (
 // addressProbeInterval is also the timeout of a probe.
 const addressProbeInterval = 2 * time.Second
 
-// resolveAddressConflicts follows each unhealthy node with two addresses to the one at which it listens, until the server stops.
+// resolveAddressConflicts follows each unhealthy node with two addresses to the one at which it answers, until the server stops.
 func (s *Server) resolveAddressConflicts() {
 	for host.SleepContext(s.Context, addressProbeInterval) {
 		s.topologyMutex.Lock()
@@ -28,7 +27,7 @@ func (s *Server) resolveAddressConflicts() {
 		for index, conflict := range conflicts {
 			usesAlternative[index] = slices.Contains(previous, conflict)
 			if view == nil || int(conflict.ID) >= len(view.Health) || view.Health[conflict.ID] > wire.Slow {
-				probes.Go(func() { usesAlternative[index] = shouldUseAlternative(s.Context, conflict, usesAlternative[index]) })
+				probes.Go(func() { usesAlternative[index] = shouldUseAlternative(s.Host, conflict, usesAlternative[index]) })
 			}
 		}
 		probes.Wait()
@@ -47,15 +46,12 @@ func (s *Server) resolveAddressConflicts() {
 	}
 }
 
-// shouldUseAlternative keeps the choice isInUse while neither address accepts connections.
-func shouldUseAlternative(ctx context.Context, conflict config.AddressConflict, isInUse bool) bool {
-	return (isInUse || isListening(ctx, conflict.Alternative.PeerAddress)) && !isListening(ctx, conflict.Preferred.PeerAddress)
-}
-
-func isListening(ctx context.Context, address string) bool {
-	connection, err := (&net.Dialer{Timeout: addressProbeInterval}).DialContext(ctx, "tcp", address)
-	if err == nil {
-		_ = connection.Close() // Nothing was sent.
+// shouldUseAlternative keeps the choice isInUse while the node answers at neither address. Another node, or a proxy, may listen at either.
+func shouldUseAlternative(h *host.Host, conflict config.AddressConflict, isInUse bool) bool {
+	isAnswering := func(node config.Node) bool {
+		ctx, cancel := context.WithTimeout(h.Context, addressProbeInterval)
+		defer cancel()
+		return h.Transport.ProbeAddress(ctx, conflict.ID, node.PeerAddress) == nil
 	}
-	return err == nil
+	return !isAnswering(conflict.Preferred) && (isInUse || isAnswering(conflict.Alternative))
 }

@@ -6,8 +6,8 @@
 
 **Options.** Neither the file nor the state shows which is later. Trusting a reload would cut off a moved region whenever an outdated file is reloaded for another edit. The node cannot correct the state, because it commits nothing while no peer dials it.
 
-**Fix.** While a node with two peer addresses is neither healthy nor slow, each other node probes them every 2 s. It uses the other address only if that accepts connections and the usual one does not. The handshake checks the node's identity as before.
+**Fix.** While a node with two peer addresses is neither healthy nor slow, each other node probes them every 2 s. It uses the other address only if the node answers [a handshake](swapped_former_address.md) there, and not at the usual one.
 
 **Cost.** Up to two TCP connections every 2 s from each node whose file disagrees with the state, to each such node.
 
-**Tests.** `resharding.TestBothAddressesOfAMovedNodeAreCandidates` and `server.TestAlternativeAddressIsUsedOnlyIfThePreferredOneIsClosed`.
+**Tests.** `resharding.TestBothAddressesOfAMovedNodeAreCandidates` and `server.TestAlternativeAddressIsUsedOnlyIfTheNodeIsNotAtThePreferredOne`.

@@ -194,7 +194,19 @@ func (t *Transport) Probe(ctx context.Context, to topology.NodeID) error {
 	if err := t.validateNode(to); err != nil {
 		return err
 	}
-	socket, err := t.dialPeer(ctx, t.listPeers()[to], kindProbe)
+	return t.probePeer(ctx, t.listPeers()[to])
+}
+
+// ProbeAddress is Probe at address, which need not be the one in use for the peer.
+func (t *Transport) ProbeAddress(ctx context.Context, to topology.NodeID, address string) error {
+	if err := t.validateNode(to); err != nil {
+		return err
+	}
+	return t.probePeer(ctx, &peer{transport: t, id: to, address: address})
+}
+
+func (t *Transport) probePeer(ctx context.Context, peer *peer) error {
+	socket, err := t.dialPeer(ctx, peer, kindProbe)
 	if err == nil {
 		socket.close()
 	}
