@@ -48,6 +48,8 @@ type View struct {
 	IsStarved bool
 	// UnreachableGroups lists the groups that decide slots although this node has no paths to a majority, or finds them blocked.
 	UnreachableGroups []int
+	// ReliableAt is the monotonic time by which Groups has caught up after this node's last pause or isolation.
+	ReliableAt time.Duration
 
 	Health []wire.Health      // By NodeID.
 	Groups []wire.GroupStatus // By group.
@@ -118,6 +120,19 @@ func (v *View) GetDecisionDelay() time.Duration { return v.GetMaxRoundTrip() / 2
 // GetBlockedLag returns how far a group or a partition may trail cluster time before
 // requests for it are refused outright.
 func (v *View) GetBlockedLag() time.Duration { return 800*time.Millisecond + 4*v.GetMaxRoundTrip() }
+
+// IsOutdated reports whether no group has a recent frontier at clusterTime, as after a pause or an isolation of this node.
+func (v *View) IsOutdated(clusterTime time.Duration) bool {
+	return !slices.ContainsFunc(v.Groups, func(status wire.GroupStatus) bool {
+		return clusterTime-status.Frontier.GetEndTime() <= v.GetBlockedLag()/2
+	})
+}
+
+// IsReliable reports whether a frontier that is overdue at clusterTime shows a fault of its group, and not one of this node.
+// The frontiers become overdue, and catch up, at different times, so a comparison of two groups does not show that.
+func (v *View) IsReliable(clusterTime time.Duration) bool {
+	return !v.IsOutdated(clusterTime) && clusterTime-v.ClockOffset >= v.ReliableAt
+}
 
 // IsClockConfirmed reports whether cluster time is at most MaxClockLead ahead of a majority of the group.
 func (c *Context) IsClockConfirmed() bool {

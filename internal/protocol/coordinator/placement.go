@@ -35,7 +35,7 @@ type shardSchedule struct {
 // getPlacement returns the placement in slot, or nil if the view has no cluster state.
 func (c *Coordinator) getPlacement(slot state.Slot) *topology.Placement {
 	s, latest := &c.shards, c.context.View.ClusterState
-	isReleasing := latest.GetShardMap().GetMove() != nil && latest.GetActiveVersion() >= wire.Version6 && c.admission.outage.hasGroupFailed(0)
+	isReleasing := latest.GetShardMap().GetMove() != nil && latest.GetActiveVersion() >= wire.Version6 && c.hasStateGroupFailed()
 	hasNewMap := latest != s.clusterState && !proto.Equal(latest.GetShardMap(), s.clusterState.GetShardMap())
 	if s.clusterState = latest; hasNewMap {
 		s.releasedSources = nil

@@ -17,6 +17,11 @@ type releaseCheck struct {
 	source       int
 }
 
+// hasStateGroupFailed reports whether group 0 has failed. A release is final, and outageState may be that of an earlier, outdated view.
+func (c *Coordinator) hasStateGroupFailed() bool {
+	return c.admission.outage.hasGroupFailed(0) && c.context.IsGroupBlocked(0) && c.context.View.IsReliable(c.context.ClusterTime)
+}
+
 // shouldRelease reports whether group is to serve its shards without their mirror, because no mover can abort their move.
 func (c *Coordinator) shouldRelease(group int) bool {
 	return c.shards.isReleasing && cluster.MayRelease(c.shards.clusterState, group)

@@ -347,3 +347,19 @@ func TestQueueOnTheLinkToASilentPeerLengthensNoTimeout(t *testing.T) {
 		require.Equal(t, min(roundTrip, 480*time.Millisecond), observer.View.GetMaxRoundTrip())
 	}
 }
+
+func TestViewIsUnreliableOnlyInANodeThatWasJustPaused(t *testing.T) {
+	g := protocoltest.StartGrid(t, 3, 2)
+	paused, observer := g.GetNode(1, 1), g.GetNode(0, 1)
+	g.RunFor(2 * paused.View.GetBlockedLag())
+	require.True(t, paused.View.IsReliable(paused.ClusterTime))
+	paused.IsPaused = true
+	g.RunFor(paused.View.GetBlockedLag())
+	paused.IsPaused = false
+	g.RunFor(clusterTime)
+	require.False(t, paused.View.IsOutdated(paused.ClusterTime))
+	require.False(t, paused.View.IsReliable(paused.ClusterTime))
+	require.True(t, observer.View.IsReliable(observer.ClusterTime))
+	g.RunFor(paused.View.GetBlockedLag())
+	require.True(t, paused.View.IsReliable(paused.ClusterTime))
+}

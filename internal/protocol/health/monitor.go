@@ -275,6 +275,9 @@ func (m *Monitor) publishView() {
 	previous, view, wasConfirmed := c.View, *c.View, c.IsClockConfirmed()
 	view.ClockOffset, view.Synchronized = c.ClusterTime-c.Now, m.clock.IsSynchronized()
 	view.IsTimeDisputed, view.WallOffset = !m.clock.IsConfirmedByWalls(), c.WallOffset
+	if previous.IsOutdated(c.ClusterTime) {
+		view.ReliableAt = c.Now + view.GetBlockedLag()
+	}
 	m.updateStage(&view)
 	m.updateGroups(&view)
 	m.updateHealth(&view)

@@ -78,6 +78,9 @@ func newBlockedGroupError(group int) error {
 
 // FindBlockedDestination returns the destination of one of routes that is blocked while its source could serve the shards.
 func FindBlockedDestination(routes []*clusterv1.Route, view *protocol.View, clusterTime time.Duration) (group int, found bool) {
+	if !view.IsReliable(clusterTime) {
+		return 0, false
+	}
 	for _, route := range routes {
 		source, destination := int(route.Source), int(route.Destination)
 		if max(source, destination) < len(view.Groups) && isGroupBlocked(destination, view, clusterTime) && !isGroupBlocked(source, view, clusterTime) {

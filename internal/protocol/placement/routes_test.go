@@ -2,10 +2,13 @@ package placement
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/cluster"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	clusterv1 "github.com/forestamp/forestamp/proto/forestamp/cluster/v1"
 )
@@ -44,4 +47,18 @@ func TestMergedPageHasEachKeyOnceAndTheEarlierEnd(t *testing.T) {
 	require.Equal(t, &KeyPage{Keys: []ListedKey{{Key: "a"}, {Key: "c"}, {Key: "b"}}, Next: "c"}, MergePages(first, second))
 	require.Equal(t, "c", MergePages(second, first).Next)
 	require.Equal(t, "b", MergePages(second, &KeyPage{Next: "b"}).Next)
+}
+
+func TestDestinationIsBlockedOnlyInAReliableView(t *testing.T) {
+	const now = time.Hour
+	view, routes := protocol.NewView(newTestMover(Goal{}).Layout, 0), []*clusterv1.Route{{Source: 0, Destination: 1}}
+	isFound := func(sourceLag time.Duration) bool {
+		view.Groups[0].Frontier = state.GetEndedSlot(now - sourceLag)
+		_, found := FindBlockedDestination(routes, view, now)
+		return found
+	}
+	require.True(t, isFound(0))
+	require.False(t, isFound(view.GetBlockedLag()*9/10), "the node is isolated")
+	view.ReliableAt = now + 1
+	require.False(t, isFound(0), "the view is catching up")
 }
