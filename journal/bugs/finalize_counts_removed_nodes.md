@@ -9,3 +9,5 @@
 **Fix.** It forgets a node of a removed group that does not answer. One that still runs the earlier release keeps blocking `finalize`, which would cut it off from the consumers of the change feed.
 
 **Test.** `versioning.TestOnlyARemovedNodeOfTheEarlierReleaseMayBeUnreachable`.
+
+**What failed.** The first version panicked if the peer was in a group that the node's layout lacked. Such a peer counts as joining: `versioning.TestUnreachablePeerOfAnUnknownGroupIsNotTakenForRemoved`.

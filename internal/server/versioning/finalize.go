@@ -194,7 +194,7 @@ func (t *Tracker) probeEarlierPeers(version int) {
 	for _, peer := range peers {
 		probes.Go(func() {
 			// After a failure, the promise is refused. A removed node votes no more, and only serves the change feed while it runs.
-			if t.Transport.Probe(ctx, peer) != nil && t.GetLayout().IsGroupRemoved(t.Layout.GetGroup(peer)) {
+			if group := t.Layout.GetGroup(peer); t.Transport.Probe(ctx, peer) != nil && t.GetLayout().WithGroupCount(group+1).IsGroupRemoved(group) {
 				t.mutex.Lock()
 				defer t.mutex.Unlock()
 				t.node.ForgetPeer(peer)

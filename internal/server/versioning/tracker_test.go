@@ -166,6 +166,14 @@ func TestOnlyARemovedNodeOfTheEarlierReleaseMayBeUnreachable(t *testing.T) {
 	require.EqualValues(t, 6, response.ActiveVersion)
 }
 
+func TestUnreachablePeerOfAnUnknownGroupIsNotTakenForRemoved(t *testing.T) {
+	tracker := startGroup(t).trackers[0]
+	tracker.SetLayout(tracker.Layout.WithChanges(1, []topology.GroupPhase{topology.Active, topology.Removed}, nil))
+	require.NoError(t, tracker.CheckVersions(tracker.Layout.GetNode(0, 2), upgrade.Versions{Supported: earlierRelease}))
+	_, err := tracker.FinalizeUpgrade()
+	require.ErrorContains(t, err, "ran an earlier release")
+}
+
 func TestFinalizeStartsAgainAfterAnUnrelatedChangeOfTheState(t *testing.T) {
 	g := startGroup(t)
 	g.beforeUpdate = func(index int) (err error) {
