@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -101,11 +102,14 @@ func TestFreezeOutlastsRestartsAndKeepsRequestIDsUsable(t *testing.T) {
 	committed, refused := newIncrement(), newIncrement()
 	original := c.RequireCommit(c.ConnectClient(0), committed)
 	committed.ID = original.RequestID
+	initialStatus, _ := newCommand(c, "status").CombinedOutput()
+	epochLine := regexp.MustCompile(`Cluster state: epoch \d+\n`).FindString(string(initialStatus)) // init has raised the active version.
+	require.NotEmpty(t, epochLine, string(initialStatus))
 	for range 2 {
 		runCommand(c, "freeze")
 		output, _ := newCommand(c, "status").CombinedOutput() // A slow node would make it fail.
 		require.Contains(t, string(output), "The cluster is frozen")
-		require.Contains(t, string(output), "Cluster state: epoch 1\n")
+		require.Contains(t, string(output), epochLine)
 	}
 	failure := waitForRefusal(c, 1, refused)
 	require.ErrorIs(t, failure, client.ErrNotCommitted)
