@@ -21,7 +21,8 @@ func newChecksumCommand() *cobra.Command {
 		Long: `Compare the state of the replicas of every group, shard by shard, without stopping
 transactions. Every node must be reachable and reads all its data, as fast as its disk
 allows beside the transactions. Each step of about a minute compares further shards at
-one slot. The exit code is 0 only if the replicas are equal.`,
+one slot. The exit code is 0 only if the replicas are equal. The background comparison
+then takes any differing shards next, and stops a replica that a majority contradicts.`,
 		Args: cobra.NoArgs,
 	}
 	connect := addConnectFlags(command)
@@ -51,9 +52,9 @@ one slot. The exit code is 0 only if the replicas are equal.`,
 		}
 		report := &checkpoint.Report
 		if err := client.ContinueChecksums(ctx, report, admin.ChecksumOptions{FinishStep: checkpoint.writeFile}); err != nil {
-			return errors.Join(err, report.Compare())
+			return errors.Join(err, report.Compare(), client.PrioritizeDifferingShards(command.Context(), report))
 		}
-		mismatch := errors.Join(report.Compare(), checkpoint.removeFile(), refreshErr)
+		mismatch := errors.Join(report.Compare(), client.PrioritizeDifferingShards(command.Context(), report), checkpoint.removeFile(), refreshErr)
 		if *isJSON {
 			return errors.Join(mismatch, json.NewEncoder(command.OutOrStdout()).Encode(report))
 		}

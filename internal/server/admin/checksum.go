@@ -3,8 +3,10 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +20,7 @@ const (
 	// defaultChecksumStepDuration bounds the garbage that a step's cut pins, and the work that a failure repeats.
 	defaultChecksumStepDuration = time.Minute
 	checksumRetryInterval       = time.Second
+	prioritizationTimeout       = 10 * time.Second
 )
 
 // ChecksumOptions configures ClusterClient.ContinueChecksums.
@@ -59,6 +62,32 @@ func (c *ClusterClient) ContinueChecksums(ctx context.Context, report *ChecksumR
 		}
 	}
 	return nil
+}
+
+// PrioritizeDifferingShards passes the differing shards of report to the background comparison, which quarantines a replica
+// that a majority contradicts. It calls every replica of their groups, because any may lead the next round.
+func (c *ClusterClient) PrioritizeDifferingShards(ctx context.Context, report *ChecksumReport) error {
+	ctx, cancel := context.WithTimeout(ctx, prioritizationTimeout)
+	defer cancel()
+	failures := make([]error, len(c.clients))
+	var calls sync.WaitGroup
+	for index, client := range c.clients {
+		group := report.findGroup(c.members[index].Group)
+		if group == nil || len(group.DifferingShards) == 0 {
+			continue
+		}
+		request := new(adminv1.PrioritizeShardsRequest)
+		for _, shard := range group.DifferingShards[:min(len(group.DifferingShards), maxNamedShardCount)] {
+			request.Shards = append(request.Shards, uint32(shard))
+		}
+		calls.Go(func() {
+			if _, err := client.PrioritizeShards(ctx, request); err != nil {
+				failures[index] = fmt.Errorf("passing the differing shards to the background comparison: %w", c.describeError(index, err))
+			}
+		})
+	}
+	calls.Wait()
+	return errors.Join(failures...)
 }
 
 // sleepContext returns false as soon as ctx ends.

@@ -51,6 +51,8 @@ type Backend interface {
 	Attest(ctx context.Context, statement membership.Attestation) (isComplete bool, err error)
 	// GetReadSlot returns the slot of a new read in this node's group.
 	GetReadSlot(ctx context.Context) (state.Slot, error)
+	// PrioritizeShards performs that RPC.
+	PrioritizeShards(shards []uint32) error
 	// CutState calls onAccepted once the replica is certain to stop at slot, and
 	// later returns the state as of slot. The caller must close the View.
 	CutState(ctx context.Context, slot state.Slot, onAccepted func()) (*storage.View, error)
@@ -132,6 +134,11 @@ func (s *Service) ComputeChecksum(ctx context.Context, request *adminv1.ComputeC
 	return &adminv1.ComputeChecksumResponse{
 		Checksum: storage.SumChecksums(checksums), ShardChecksums: checksums, HasMore: int(request.FirstShard)+len(checksums) < layout.ShardCount,
 	}, convertError(err)
+}
+
+// PrioritizeShards implements adminv1.AdminServer.
+func (s *Service) PrioritizeShards(_ context.Context, request *adminv1.PrioritizeShardsRequest) (*adminv1.PrioritizeShardsResponse, error) {
+	return &adminv1.PrioritizeShardsResponse{}, convertError(s.backend.PrioritizeShards(request.GetShards()))
 }
 
 // GetReadSlot implements adminv1.AdminServer.

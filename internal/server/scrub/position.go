@@ -42,7 +42,7 @@ func (p scrubPosition) getAgreedSlot() state.Slot {
 	return slices.Min(p.AgreedSlots)
 }
 
-// addRound returns the position after round. isRepeat states that it began at a mismatch, and not at getStart.
+// addRound returns the position after round. isRepeat states that it began at a mismatch or a prioritized shard, and not at getStart.
 func (p scrubPosition) addRound(round scrubRound, isRepeat bool, shardCount int) scrubPosition {
 	end, isCompared := round.findNextStart()
 	if !isCompared {

@@ -63,6 +63,7 @@ type Scrubber struct {
 	comparedRoundCount  atomic.Uint64
 	mismatchReportCount atomic.Uint64
 	timeoutCount        atomic.Uint32 // Of the consecutive rounds in which this replica hashed no span in time.
+	schedule            schedule
 }
 
 // New returns the Scrubber of the store of driver.
@@ -90,7 +91,6 @@ func (s *Scrubber) Run() {
 	if s.Layout.RegionCount == 1 {
 		return
 	}
-	maxBytes := int64(s.GetCluster().ScrubRateMiB) << 20 * int64(scrubInterval/time.Second)
 	// A restarted replica waits an extra interval, to learn the group's position.
 	s.joinedAt.Store(new(time.Now().Add(scrubInterval)))
 	for host.SleepContext(s.ReplicaContext, scrubPollInterval) {
@@ -104,9 +104,9 @@ func (s *Scrubber) Run() {
 				return
 			}
 		}
-		if maxBytes > 0 && time.Since(*s.joinedAt.Load()) >= scrubInterval+scrubStagger*time.Duration(s.Layout.GetRegion(s.Self)) {
+		if s.GetCluster().ScrubRateMiB > 0 && time.Since(*s.joinedAt.Load()) >= scrubInterval+scrubStagger*time.Duration(s.Layout.GetRegion(s.Self)) {
 			if s.joinedAt.Store(new(time.Now())); status.IsCaughtUp() {
-				s.leadScrubRound(maxBytes)
+				s.leadScrubRound()
 			}
 		}
 	}
@@ -119,16 +119,10 @@ func (s *Scrubber) joinScrubRound() (leaveRound func()) {
 	return func() { s.joinedAt.Store(new(joinedAt.Add(max(time.Since(joinedAt)-scrubInterval, 0)))) }
 }
 
-func (s *Scrubber) leadScrubRound(maxBytes int64) {
+func (s *Scrubber) leadScrubRound() {
 	defer s.joinScrubRound()()
-	file := s.file.Load()
-	known, roundCount := file.Mismatches, file.Position.RoundCount
-	// Every other round repeats a mismatch, so that a repair soon clears it.
-	request := scrubRequest{Slot: s.driver.ChooseCutSlot(), Start: file.Position.getStart(len(known) > 0), MaxBytes: maxBytes}
-	isRepeat := len(known) > 0 && roundCount%2 == 1
-	if isRepeat {
-		request.Start = known[roundCount/2%len(known)].Start
-	}
+	request, isRepeat := s.schedule.planRound(s.file.Load(), s.GetCluster())
+	request.Slot = s.driver.ChooseCutSlot()
 	round := scrubRound{request.Slot, s.Layout.RegionCount, make([]scrubAnswer, s.Layout.RegionCount)}
 	var verdict scrubVerdict
 	var undecidedSpans []storage.SpanStart
@@ -173,6 +167,7 @@ func (s *Scrubber) leadScrubRound(maxBytes int64) {
 	rowAnswers.Wait()
 	verdict.Position, verdict.Mismatches = round.findNewestPosition().addRound(round, isRepeat, s.Layout.ShardCount), round.listMismatches()
 	verdict.Settled = round.listSettledMismatches(verdict.Mismatches)
+	s.schedule.recordRound(request.Start, round, verdict)
 	// No status blames a replica that still serves, unless that is unreachable.
 	s.sendQuarantineNotices(verdict.Mismatches)
 	_ = s.finishScrubRound(request, verdict) // An error stops the server.

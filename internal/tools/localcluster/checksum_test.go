@@ -70,3 +70,24 @@ func TestChecksumOutlastsARestartResumesFromItsCheckpointAndNamesTheShard(t *tes
 	require.Regexp(t, `node r1n0: \w{16} \(a majority contradicts it`, output)
 	require.NoFileExists(t, path)
 }
+
+// The background pass needs over 10 minutes to reach the shard.
+func TestReplicaThatChecksumContradictsIsQuarantined(t *testing.T) {
+	layout := topology.Layout{ShardCount: 12_000}
+	cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 3, GroupCount: 1, Configure: func(file *config.Cluster) {
+		file.ShardCount = layout.ShardCount
+	}})
+	corrupt := state.Entry{Key: "balance", Value: []byte("900")}
+	for index := 0; layout.GetShard(corrupt.Key) < 11_000; index++ {
+		corrupt.Key = fmt.Sprint("balance/", index)
+	}
+	corrupt.Version = putValue(cluster, cluster.ConnectClient(0), corrupt.Key, []byte("100"))
+	waitForIndependentRows(cluster, corrupt.Version)
+	alterEntry(cluster, cluster.GetNode(1), corrupt)
+	cluster.RequireReady()
+
+	output, err := runCommand(cluster, 0, "checksum")
+	require.Error(t, err)
+	require.Regexp(t, `node r1n0: \w{16} \(a majority contradicts it`, output)
+	waitForState(cluster, 1, admin.StateQuarantined)
+}

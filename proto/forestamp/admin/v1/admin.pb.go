@@ -2575,6 +2575,87 @@ func (*DrainResponse) Descriptor() ([]byte, []int) {
 	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
+type PrioritizeShardsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// They replace those of an earlier call. Only the first 16 count.
+	Shards        []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrioritizeShardsRequest) Reset() {
+	*x = PrioritizeShardsRequest{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrioritizeShardsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrioritizeShardsRequest) ProtoMessage() {}
+
+func (x *PrioritizeShardsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrioritizeShardsRequest.ProtoReflect.Descriptor instead.
+func (*PrioritizeShardsRequest) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *PrioritizeShardsRequest) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type PrioritizeShardsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrioritizeShardsResponse) Reset() {
+	*x = PrioritizeShardsResponse{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrioritizeShardsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrioritizeShardsResponse) ProtoMessage() {}
+
+func (x *PrioritizeShardsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrioritizeShardsResponse.ProtoReflect.Descriptor instead.
+func (*PrioritizeShardsResponse) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{34}
+}
+
 type ComputeChecksumRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Slot       uint64                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
@@ -2587,7 +2668,7 @@ type ComputeChecksumRequest struct {
 
 func (x *ComputeChecksumRequest) Reset() {
 	*x = ComputeChecksumRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[33]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2680,7 @@ func (x *ComputeChecksumRequest) String() string {
 func (*ComputeChecksumRequest) ProtoMessage() {}
 
 func (x *ComputeChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[33]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2693,7 @@ func (x *ComputeChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ComputeChecksumRequest) GetSlot() uint64 {
@@ -2650,7 +2731,7 @@ type ComputeChecksumResponse struct {
 
 func (x *ComputeChecksumResponse) Reset() {
 	*x = ComputeChecksumResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[34]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2743,7 @@ func (x *ComputeChecksumResponse) String() string {
 func (*ComputeChecksumResponse) ProtoMessage() {}
 
 func (x *ComputeChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[34]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2756,7 @@ func (x *ComputeChecksumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumResponse.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ComputeChecksumResponse) GetChecksum() uint64 {
@@ -2707,7 +2788,7 @@ type GetReadSlotRequest struct {
 
 func (x *GetReadSlotRequest) Reset() {
 	*x = GetReadSlotRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[35]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2800,7 @@ func (x *GetReadSlotRequest) String() string {
 func (*GetReadSlotRequest) ProtoMessage() {}
 
 func (x *GetReadSlotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[35]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2813,7 @@ func (x *GetReadSlotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReadSlotRequest.ProtoReflect.Descriptor instead.
 func (*GetReadSlotRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type GetReadSlotResponse struct {
@@ -2744,7 +2825,7 @@ type GetReadSlotResponse struct {
 
 func (x *GetReadSlotResponse) Reset() {
 	*x = GetReadSlotResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[36]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2837,7 @@ func (x *GetReadSlotResponse) String() string {
 func (*GetReadSlotResponse) ProtoMessage() {}
 
 func (x *GetReadSlotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[36]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2850,7 @@ func (x *GetReadSlotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReadSlotResponse.ProtoReflect.Descriptor instead.
 func (*GetReadSlotResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetReadSlotResponse) GetSlot() uint64 {
@@ -2794,7 +2875,7 @@ type HoldCutRequest struct {
 
 func (x *HoldCutRequest) Reset() {
 	*x = HoldCutRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[37]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2887,7 @@ func (x *HoldCutRequest) String() string {
 func (*HoldCutRequest) ProtoMessage() {}
 
 func (x *HoldCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[37]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2900,7 @@ func (x *HoldCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldCutRequest.ProtoReflect.Descriptor instead.
 func (*HoldCutRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HoldCutRequest) GetSlot() uint64 {
@@ -2860,7 +2941,7 @@ type HoldCutResponse struct {
 
 func (x *HoldCutResponse) Reset() {
 	*x = HoldCutResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[38]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2953,7 @@ func (x *HoldCutResponse) String() string {
 func (*HoldCutResponse) ProtoMessage() {}
 
 func (x *HoldCutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[38]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +2966,7 @@ func (x *HoldCutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldCutResponse.ProtoReflect.Descriptor instead.
 func (*HoldCutResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HoldCutResponse) GetOwnedShards() []byte {
@@ -2906,7 +2987,7 @@ type HeldShards struct {
 
 func (x *HeldShards) Reset() {
 	*x = HeldShards{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[39]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +2999,7 @@ func (x *HeldShards) String() string {
 func (*HeldShards) ProtoMessage() {}
 
 func (x *HeldShards) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[39]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3012,7 @@ func (x *HeldShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldShards.ProtoReflect.Descriptor instead.
 func (*HeldShards) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HeldShards) GetShards() []uint32 {
@@ -2963,7 +3044,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[40]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3056,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[40]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3069,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ExportRequest) GetSlot() uint64 {
@@ -3033,7 +3114,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[41]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3126,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[41]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3139,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExportResponse) GetRows() []*Row {
@@ -3096,7 +3177,7 @@ type ShardEnd struct {
 
 func (x *ShardEnd) Reset() {
 	*x = ShardEnd{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[42]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3189,7 @@ func (x *ShardEnd) String() string {
 func (*ShardEnd) ProtoMessage() {}
 
 func (x *ShardEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[42]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3202,7 @@ func (x *ShardEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardEnd.ProtoReflect.Descriptor instead.
 func (*ShardEnd) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ShardEnd) GetShard() uint32 {
@@ -3155,7 +3236,7 @@ type ExpireRequestsRequest struct {
 
 func (x *ExpireRequestsRequest) Reset() {
 	*x = ExpireRequestsRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[43]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3248,7 @@ func (x *ExpireRequestsRequest) String() string {
 func (*ExpireRequestsRequest) ProtoMessage() {}
 
 func (x *ExpireRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[43]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3261,7 @@ func (x *ExpireRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ExpireRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ExpireRequestsRequest) GetClusterId() string {
@@ -3209,7 +3290,7 @@ type ExpireRequestsResponse struct {
 
 func (x *ExpireRequestsResponse) Reset() {
 	*x = ExpireRequestsResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[44]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3221,7 +3302,7 @@ func (x *ExpireRequestsResponse) String() string {
 func (*ExpireRequestsResponse) ProtoMessage() {}
 
 func (x *ExpireRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[44]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3234,7 +3315,7 @@ func (x *ExpireRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ExpireRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ExpireRequestsResponse) GetBeforeMs() int64 {
@@ -3261,7 +3342,7 @@ type AdvanceRestoreRequest struct {
 
 func (x *AdvanceRestoreRequest) Reset() {
 	*x = AdvanceRestoreRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[45]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3354,7 @@ func (x *AdvanceRestoreRequest) String() string {
 func (*AdvanceRestoreRequest) ProtoMessage() {}
 
 func (x *AdvanceRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[45]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3367,7 @@ func (x *AdvanceRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AdvanceRestoreRequest) GetClusterId() string {
@@ -3314,7 +3395,7 @@ type AdvanceRestoreResponse struct {
 
 func (x *AdvanceRestoreResponse) Reset() {
 	*x = AdvanceRestoreResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[46]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3326,7 +3407,7 @@ func (x *AdvanceRestoreResponse) String() string {
 func (*AdvanceRestoreResponse) ProtoMessage() {}
 
 func (x *AdvanceRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[46]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3420,7 @@ func (x *AdvanceRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AdvanceRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AdvanceRestoreResponse) GetPrevious() *Restore {
@@ -3367,7 +3448,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[47]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3460,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[47]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3473,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Row) GetKey() []byte {
@@ -3639,7 +3720,10 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\fqueue_length\x18\x02 \x01(\rR\vqueueLength\"&\n" +
 	"\fDrainRequest\x12\x16\n" +
 	"\x06cancel\x18\x01 \x01(\bR\x06cancel\"\x0f\n" +
-	"\rDrainResponse\"n\n" +
+	"\rDrainResponse\"1\n" +
+	"\x17PrioritizeShardsRequest\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"\x1a\n" +
+	"\x18PrioritizeShardsResponse\"n\n" +
 	"\x16ComputeChecksumRequest\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12\x1f\n" +
 	"\vfirst_shard\x18\x02 \x01(\rR\n" +
@@ -3703,7 +3787,7 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x11AVAILABILITY_FULL\x10\x01\x12\x18\n" +
 	"\x14AVAILABILITY_AT_RISK\x10\x02\x12\x18\n" +
 	"\x14AVAILABILITY_PARTIAL\x10\x03\x12\x15\n" +
-	"\x11AVAILABILITY_NONE\x10\x042\xac\r\n" +
+	"\x11AVAILABILITY_NONE\x10\x042\x9b\x0e\n" +
 	"\x05Admin\x12^\n" +
 	"\vPrepareInit\x12&.forestamp.admin.v1.PrepareInitRequest\x1a'.forestamp.admin.v1.PrepareInitResponse\x12I\n" +
 	"\x04Init\x12\x1f.forestamp.admin.v1.InitRequest\x1a .forestamp.admin.v1.InitResponse\x12Y\n" +
@@ -3713,7 +3797,8 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x13AcquireRestartLease\x12..forestamp.admin.v1.AcquireRestartLeaseRequest\x1a/.forestamp.admin.v1.AcquireRestartLeaseResponse\x12O\n" +
 	"\x06Attest\x12!.forestamp.admin.v1.AttestRequest\x1a\".forestamp.admin.v1.AttestResponse\x12j\n" +
 	"\x0fFinalizeUpgrade\x12*.forestamp.admin.v1.FinalizeUpgradeRequest\x1a+.forestamp.admin.v1.FinalizeUpgradeResponse\x12j\n" +
-	"\x0fComputeChecksum\x12*.forestamp.admin.v1.ComputeChecksumRequest\x1a+.forestamp.admin.v1.ComputeChecksumResponse\x12^\n" +
+	"\x0fComputeChecksum\x12*.forestamp.admin.v1.ComputeChecksumRequest\x1a+.forestamp.admin.v1.ComputeChecksumResponse\x12m\n" +
+	"\x10PrioritizeShards\x12+.forestamp.admin.v1.PrioritizeShardsRequest\x1a,.forestamp.admin.v1.PrioritizeShardsResponse\x12^\n" +
 	"\vGetReadSlot\x12&.forestamp.admin.v1.GetReadSlotRequest\x1a'.forestamp.admin.v1.GetReadSlotResponse\x12R\n" +
 	"\aHoldCut\x12\".forestamp.admin.v1.HoldCutRequest\x1a#.forestamp.admin.v1.HoldCutResponse\x12Q\n" +
 	"\x06Export\x12!.forestamp.admin.v1.ExportRequest\x1a\".forestamp.admin.v1.ExportResponse0\x01\x12`\n" +
@@ -3738,7 +3823,7 @@ func file_forestamp_admin_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_forestamp_admin_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_forestamp_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_forestamp_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_forestamp_admin_v1_admin_proto_goTypes = []any{
 	(Availability)(0),                   // 0: forestamp.admin.v1.Availability
 	(Restore_Phase)(0),                  // 1: forestamp.admin.v1.Restore.Phase
@@ -3776,33 +3861,35 @@ var file_forestamp_admin_v1_admin_proto_goTypes = []any{
 	(*HotPartition)(nil),                // 33: forestamp.admin.v1.HotPartition
 	(*DrainRequest)(nil),                // 34: forestamp.admin.v1.DrainRequest
 	(*DrainResponse)(nil),               // 35: forestamp.admin.v1.DrainResponse
-	(*ComputeChecksumRequest)(nil),      // 36: forestamp.admin.v1.ComputeChecksumRequest
-	(*ComputeChecksumResponse)(nil),     // 37: forestamp.admin.v1.ComputeChecksumResponse
-	(*GetReadSlotRequest)(nil),          // 38: forestamp.admin.v1.GetReadSlotRequest
-	(*GetReadSlotResponse)(nil),         // 39: forestamp.admin.v1.GetReadSlotResponse
-	(*HoldCutRequest)(nil),              // 40: forestamp.admin.v1.HoldCutRequest
-	(*HoldCutResponse)(nil),             // 41: forestamp.admin.v1.HoldCutResponse
-	(*HeldShards)(nil),                  // 42: forestamp.admin.v1.HeldShards
-	(*ExportRequest)(nil),               // 43: forestamp.admin.v1.ExportRequest
-	(*ExportResponse)(nil),              // 44: forestamp.admin.v1.ExportResponse
-	(*ShardEnd)(nil),                    // 45: forestamp.admin.v1.ShardEnd
-	(*ExpireRequestsRequest)(nil),       // 46: forestamp.admin.v1.ExpireRequestsRequest
-	(*ExpireRequestsResponse)(nil),      // 47: forestamp.admin.v1.ExpireRequestsResponse
-	(*AdvanceRestoreRequest)(nil),       // 48: forestamp.admin.v1.AdvanceRestoreRequest
-	(*AdvanceRestoreResponse)(nil),      // 49: forestamp.admin.v1.AdvanceRestoreResponse
-	(*Row)(nil),                         // 50: forestamp.admin.v1.Row
-	nil,                                 // 51: forestamp.admin.v1.NodeStatus.CountersEntry
-	nil,                                 // 52: forestamp.admin.v1.Configuration.SettingsEntry
-	(*GroupStatus)(nil),                 // 53: forestamp.admin.v1.GroupStatus
-	(*v1.ShardMap)(nil),                 // 54: forestamp.cluster.v1.ShardMap
-	(*TopologyStatus)(nil),              // 55: forestamp.admin.v1.TopologyStatus
-	(*Membership)(nil),                  // 56: forestamp.admin.v1.Membership
-	(*AcquireRestartLeaseRequest)(nil),  // 57: forestamp.admin.v1.AcquireRestartLeaseRequest
-	(*AttestRequest)(nil),               // 58: forestamp.admin.v1.AttestRequest
-	(*ReadChangesRequest)(nil),          // 59: forestamp.admin.v1.ReadChangesRequest
-	(*AcquireRestartLeaseResponse)(nil), // 60: forestamp.admin.v1.AcquireRestartLeaseResponse
-	(*AttestResponse)(nil),              // 61: forestamp.admin.v1.AttestResponse
-	(*ReadChangesResponse)(nil),         // 62: forestamp.admin.v1.ReadChangesResponse
+	(*PrioritizeShardsRequest)(nil),     // 36: forestamp.admin.v1.PrioritizeShardsRequest
+	(*PrioritizeShardsResponse)(nil),    // 37: forestamp.admin.v1.PrioritizeShardsResponse
+	(*ComputeChecksumRequest)(nil),      // 38: forestamp.admin.v1.ComputeChecksumRequest
+	(*ComputeChecksumResponse)(nil),     // 39: forestamp.admin.v1.ComputeChecksumResponse
+	(*GetReadSlotRequest)(nil),          // 40: forestamp.admin.v1.GetReadSlotRequest
+	(*GetReadSlotResponse)(nil),         // 41: forestamp.admin.v1.GetReadSlotResponse
+	(*HoldCutRequest)(nil),              // 42: forestamp.admin.v1.HoldCutRequest
+	(*HoldCutResponse)(nil),             // 43: forestamp.admin.v1.HoldCutResponse
+	(*HeldShards)(nil),                  // 44: forestamp.admin.v1.HeldShards
+	(*ExportRequest)(nil),               // 45: forestamp.admin.v1.ExportRequest
+	(*ExportResponse)(nil),              // 46: forestamp.admin.v1.ExportResponse
+	(*ShardEnd)(nil),                    // 47: forestamp.admin.v1.ShardEnd
+	(*ExpireRequestsRequest)(nil),       // 48: forestamp.admin.v1.ExpireRequestsRequest
+	(*ExpireRequestsResponse)(nil),      // 49: forestamp.admin.v1.ExpireRequestsResponse
+	(*AdvanceRestoreRequest)(nil),       // 50: forestamp.admin.v1.AdvanceRestoreRequest
+	(*AdvanceRestoreResponse)(nil),      // 51: forestamp.admin.v1.AdvanceRestoreResponse
+	(*Row)(nil),                         // 52: forestamp.admin.v1.Row
+	nil,                                 // 53: forestamp.admin.v1.NodeStatus.CountersEntry
+	nil,                                 // 54: forestamp.admin.v1.Configuration.SettingsEntry
+	(*GroupStatus)(nil),                 // 55: forestamp.admin.v1.GroupStatus
+	(*v1.ShardMap)(nil),                 // 56: forestamp.cluster.v1.ShardMap
+	(*TopologyStatus)(nil),              // 57: forestamp.admin.v1.TopologyStatus
+	(*Membership)(nil),                  // 58: forestamp.admin.v1.Membership
+	(*AcquireRestartLeaseRequest)(nil),  // 59: forestamp.admin.v1.AcquireRestartLeaseRequest
+	(*AttestRequest)(nil),               // 60: forestamp.admin.v1.AttestRequest
+	(*ReadChangesRequest)(nil),          // 61: forestamp.admin.v1.ReadChangesRequest
+	(*AcquireRestartLeaseResponse)(nil), // 62: forestamp.admin.v1.AcquireRestartLeaseResponse
+	(*AttestResponse)(nil),              // 63: forestamp.admin.v1.AttestResponse
+	(*ReadChangesResponse)(nil),         // 64: forestamp.admin.v1.ReadChangesResponse
 }
 var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: forestamp.admin.v1.Identity.expired_requests:type_name -> forestamp.admin.v1.RequestSet
@@ -3815,15 +3902,15 @@ var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
 	21, // 7: forestamp.admin.v1.ClusterStatus.members:type_name -> forestamp.admin.v1.Member
 	20, // 8: forestamp.admin.v1.ClusterStatus.findings:type_name -> forestamp.admin.v1.Finding
 	0,  // 9: forestamp.admin.v1.ClusterStatus.availability:type_name -> forestamp.admin.v1.Availability
-	53, // 10: forestamp.admin.v1.ClusterStatus.groups:type_name -> forestamp.admin.v1.GroupStatus
-	54, // 11: forestamp.admin.v1.ClusterStatus.shard_map:type_name -> forestamp.cluster.v1.ShardMap
-	55, // 12: forestamp.admin.v1.ClusterStatus.topology:type_name -> forestamp.admin.v1.TopologyStatus
+	55, // 10: forestamp.admin.v1.ClusterStatus.groups:type_name -> forestamp.admin.v1.GroupStatus
+	56, // 11: forestamp.admin.v1.ClusterStatus.shard_map:type_name -> forestamp.cluster.v1.ShardMap
+	57, // 12: forestamp.admin.v1.ClusterStatus.topology:type_name -> forestamp.admin.v1.TopologyStatus
 	2,  // 13: forestamp.admin.v1.Finding.kind:type_name -> forestamp.admin.v1.Finding.Kind
 	22, // 14: forestamp.admin.v1.Member.status:type_name -> forestamp.admin.v1.NodeStatus
 	30, // 15: forestamp.admin.v1.NodeStatus.latency:type_name -> forestamp.admin.v1.Latency
 	32, // 16: forestamp.admin.v1.NodeStatus.links:type_name -> forestamp.admin.v1.Link
 	33, // 17: forestamp.admin.v1.NodeStatus.hot_partitions:type_name -> forestamp.admin.v1.HotPartition
-	51, // 18: forestamp.admin.v1.NodeStatus.counters:type_name -> forestamp.admin.v1.NodeStatus.CountersEntry
+	53, // 18: forestamp.admin.v1.NodeStatus.counters:type_name -> forestamp.admin.v1.NodeStatus.CountersEntry
 	28, // 19: forestamp.admin.v1.NodeStatus.catch_up:type_name -> forestamp.admin.v1.CatchUpProgress
 	29, // 20: forestamp.admin.v1.NodeStatus.shard_mismatches:type_name -> forestamp.admin.v1.ShardMismatch
 	4,  // 21: forestamp.admin.v1.NodeStatus.restore:type_name -> forestamp.admin.v1.Restore
@@ -3832,12 +3919,12 @@ var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
 	29, // 24: forestamp.admin.v1.NodeStatus.quarantine:type_name -> forestamp.admin.v1.ShardMismatch
 	26, // 25: forestamp.admin.v1.NodeStatus.slowness:type_name -> forestamp.admin.v1.Slowness
 	27, // 26: forestamp.admin.v1.NodeStatus.configuration:type_name -> forestamp.admin.v1.Configuration
-	56, // 27: forestamp.admin.v1.NodeStatus.membership:type_name -> forestamp.admin.v1.Membership
-	52, // 28: forestamp.admin.v1.Configuration.settings:type_name -> forestamp.admin.v1.Configuration.SettingsEntry
-	42, // 29: forestamp.admin.v1.ExportRequest.held_shards:type_name -> forestamp.admin.v1.HeldShards
-	50, // 30: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
+	58, // 27: forestamp.admin.v1.NodeStatus.membership:type_name -> forestamp.admin.v1.Membership
+	54, // 28: forestamp.admin.v1.Configuration.settings:type_name -> forestamp.admin.v1.Configuration.SettingsEntry
+	44, // 29: forestamp.admin.v1.ExportRequest.held_shards:type_name -> forestamp.admin.v1.HeldShards
+	52, // 30: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
 	5,  // 31: forestamp.admin.v1.ExportResponse.applied_requests:type_name -> forestamp.admin.v1.RequestSet
-	45, // 32: forestamp.admin.v1.ExportResponse.shard_end:type_name -> forestamp.admin.v1.ShardEnd
+	47, // 32: forestamp.admin.v1.ExportResponse.shard_end:type_name -> forestamp.admin.v1.ShardEnd
 	5,  // 33: forestamp.admin.v1.ExpireRequestsRequest.requests:type_name -> forestamp.admin.v1.RequestSet
 	4,  // 34: forestamp.admin.v1.AdvanceRestoreRequest.restore:type_name -> forestamp.admin.v1.Restore
 	4,  // 35: forestamp.admin.v1.AdvanceRestoreResponse.previous:type_name -> forestamp.admin.v1.Restore
@@ -3847,39 +3934,41 @@ var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
 	17, // 39: forestamp.admin.v1.Admin.GetNodeStatus:input_type -> forestamp.admin.v1.GetNodeStatusRequest
 	18, // 40: forestamp.admin.v1.Admin.GetClusterStatus:input_type -> forestamp.admin.v1.GetClusterStatusRequest
 	34, // 41: forestamp.admin.v1.Admin.Drain:input_type -> forestamp.admin.v1.DrainRequest
-	57, // 42: forestamp.admin.v1.Admin.AcquireRestartLease:input_type -> forestamp.admin.v1.AcquireRestartLeaseRequest
-	58, // 43: forestamp.admin.v1.Admin.Attest:input_type -> forestamp.admin.v1.AttestRequest
+	59, // 42: forestamp.admin.v1.Admin.AcquireRestartLease:input_type -> forestamp.admin.v1.AcquireRestartLeaseRequest
+	60, // 43: forestamp.admin.v1.Admin.Attest:input_type -> forestamp.admin.v1.AttestRequest
 	24, // 44: forestamp.admin.v1.Admin.FinalizeUpgrade:input_type -> forestamp.admin.v1.FinalizeUpgradeRequest
-	36, // 45: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
-	38, // 46: forestamp.admin.v1.Admin.GetReadSlot:input_type -> forestamp.admin.v1.GetReadSlotRequest
-	40, // 47: forestamp.admin.v1.Admin.HoldCut:input_type -> forestamp.admin.v1.HoldCutRequest
-	43, // 48: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
-	59, // 49: forestamp.admin.v1.Admin.ReadChanges:input_type -> forestamp.admin.v1.ReadChangesRequest
-	46, // 50: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
-	48, // 51: forestamp.admin.v1.Admin.AdvanceRestore:input_type -> forestamp.admin.v1.AdvanceRestoreRequest
-	11, // 52: forestamp.admin.v1.Admin.FenceCalls:input_type -> forestamp.admin.v1.FenceCallsRequest
-	13, // 53: forestamp.admin.v1.Admin.ReadGates:input_type -> forestamp.admin.v1.ReadGatesRequest
-	15, // 54: forestamp.admin.v1.Admin.SetFrozen:input_type -> forestamp.admin.v1.SetFrozenRequest
-	8,  // 55: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
-	10, // 56: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
-	22, // 57: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
-	19, // 58: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
-	35, // 59: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
-	60, // 60: forestamp.admin.v1.Admin.AcquireRestartLease:output_type -> forestamp.admin.v1.AcquireRestartLeaseResponse
-	61, // 61: forestamp.admin.v1.Admin.Attest:output_type -> forestamp.admin.v1.AttestResponse
-	25, // 62: forestamp.admin.v1.Admin.FinalizeUpgrade:output_type -> forestamp.admin.v1.FinalizeUpgradeResponse
-	37, // 63: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
-	39, // 64: forestamp.admin.v1.Admin.GetReadSlot:output_type -> forestamp.admin.v1.GetReadSlotResponse
-	41, // 65: forestamp.admin.v1.Admin.HoldCut:output_type -> forestamp.admin.v1.HoldCutResponse
-	44, // 66: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
-	62, // 67: forestamp.admin.v1.Admin.ReadChanges:output_type -> forestamp.admin.v1.ReadChangesResponse
-	47, // 68: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
-	49, // 69: forestamp.admin.v1.Admin.AdvanceRestore:output_type -> forestamp.admin.v1.AdvanceRestoreResponse
-	12, // 70: forestamp.admin.v1.Admin.FenceCalls:output_type -> forestamp.admin.v1.FenceCallsResponse
-	14, // 71: forestamp.admin.v1.Admin.ReadGates:output_type -> forestamp.admin.v1.ReadGatesResponse
-	16, // 72: forestamp.admin.v1.Admin.SetFrozen:output_type -> forestamp.admin.v1.SetFrozenResponse
-	55, // [55:73] is the sub-list for method output_type
-	37, // [37:55] is the sub-list for method input_type
+	38, // 45: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
+	36, // 46: forestamp.admin.v1.Admin.PrioritizeShards:input_type -> forestamp.admin.v1.PrioritizeShardsRequest
+	40, // 47: forestamp.admin.v1.Admin.GetReadSlot:input_type -> forestamp.admin.v1.GetReadSlotRequest
+	42, // 48: forestamp.admin.v1.Admin.HoldCut:input_type -> forestamp.admin.v1.HoldCutRequest
+	45, // 49: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
+	61, // 50: forestamp.admin.v1.Admin.ReadChanges:input_type -> forestamp.admin.v1.ReadChangesRequest
+	48, // 51: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
+	50, // 52: forestamp.admin.v1.Admin.AdvanceRestore:input_type -> forestamp.admin.v1.AdvanceRestoreRequest
+	11, // 53: forestamp.admin.v1.Admin.FenceCalls:input_type -> forestamp.admin.v1.FenceCallsRequest
+	13, // 54: forestamp.admin.v1.Admin.ReadGates:input_type -> forestamp.admin.v1.ReadGatesRequest
+	15, // 55: forestamp.admin.v1.Admin.SetFrozen:input_type -> forestamp.admin.v1.SetFrozenRequest
+	8,  // 56: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
+	10, // 57: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
+	22, // 58: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
+	19, // 59: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
+	35, // 60: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
+	62, // 61: forestamp.admin.v1.Admin.AcquireRestartLease:output_type -> forestamp.admin.v1.AcquireRestartLeaseResponse
+	63, // 62: forestamp.admin.v1.Admin.Attest:output_type -> forestamp.admin.v1.AttestResponse
+	25, // 63: forestamp.admin.v1.Admin.FinalizeUpgrade:output_type -> forestamp.admin.v1.FinalizeUpgradeResponse
+	39, // 64: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
+	37, // 65: forestamp.admin.v1.Admin.PrioritizeShards:output_type -> forestamp.admin.v1.PrioritizeShardsResponse
+	41, // 66: forestamp.admin.v1.Admin.GetReadSlot:output_type -> forestamp.admin.v1.GetReadSlotResponse
+	43, // 67: forestamp.admin.v1.Admin.HoldCut:output_type -> forestamp.admin.v1.HoldCutResponse
+	46, // 68: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
+	64, // 69: forestamp.admin.v1.Admin.ReadChanges:output_type -> forestamp.admin.v1.ReadChangesResponse
+	49, // 70: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
+	51, // 71: forestamp.admin.v1.Admin.AdvanceRestore:output_type -> forestamp.admin.v1.AdvanceRestoreResponse
+	12, // 72: forestamp.admin.v1.Admin.FenceCalls:output_type -> forestamp.admin.v1.FenceCallsResponse
+	14, // 73: forestamp.admin.v1.Admin.ReadGates:output_type -> forestamp.admin.v1.ReadGatesResponse
+	16, // 74: forestamp.admin.v1.Admin.SetFrozen:output_type -> forestamp.admin.v1.SetFrozenResponse
+	56, // [56:75] is the sub-list for method output_type
+	37, // [37:56] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -3901,7 +3990,7 @@ func file_forestamp_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forestamp_admin_v1_admin_proto_rawDesc), len(file_forestamp_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   50,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ const (
 	Admin_Attest_FullMethodName              = "/forestamp.admin.v1.Admin/Attest"
 	Admin_FinalizeUpgrade_FullMethodName     = "/forestamp.admin.v1.Admin/FinalizeUpgrade"
 	Admin_ComputeChecksum_FullMethodName     = "/forestamp.admin.v1.Admin/ComputeChecksum"
+	Admin_PrioritizeShards_FullMethodName    = "/forestamp.admin.v1.Admin/PrioritizeShards"
 	Admin_GetReadSlot_FullMethodName         = "/forestamp.admin.v1.Admin/GetReadSlot"
 	Admin_HoldCut_FullMethodName             = "/forestamp.admin.v1.Admin/HoldCut"
 	Admin_Export_FullMethodName              = "/forestamp.admin.v1.Admin/Export"
@@ -66,6 +67,8 @@ type AdminClient interface {
 	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error)
 	// ComputeChecksum hashes this replica's state as of a future slot.
 	ComputeChecksum(ctx context.Context, in *ComputeChecksumRequest, opts ...grpc.CallOption) (*ComputeChecksumResponse, error)
+	// PrioritizeShards makes the background comparison of this node's group take shards next, and returns at once.
+	PrioritizeShards(ctx context.Context, in *PrioritizeShardsRequest, opts ...grpc.CallOption) (*PrioritizeShardsResponse, error)
 	// GetReadSlot orders a read in this node's group and returns its slot. Whatever
 	// the clocks, that follows every slot of the group that was decided before the call.
 	GetReadSlot(ctx context.Context, in *GetReadSlotRequest, opts ...grpc.CallOption) (*GetReadSlotResponse, error)
@@ -183,6 +186,16 @@ func (c *adminClient) ComputeChecksum(ctx context.Context, in *ComputeChecksumRe
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ComputeChecksumResponse)
 	err := c.cc.Invoke(ctx, Admin_ComputeChecksum_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) PrioritizeShards(ctx context.Context, in *PrioritizeShardsRequest, opts ...grpc.CallOption) (*PrioritizeShardsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PrioritizeShardsResponse)
+	err := c.cc.Invoke(ctx, Admin_PrioritizeShards_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -324,6 +337,8 @@ type AdminServer interface {
 	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error)
 	// ComputeChecksum hashes this replica's state as of a future slot.
 	ComputeChecksum(context.Context, *ComputeChecksumRequest) (*ComputeChecksumResponse, error)
+	// PrioritizeShards makes the background comparison of this node's group take shards next, and returns at once.
+	PrioritizeShards(context.Context, *PrioritizeShardsRequest) (*PrioritizeShardsResponse, error)
 	// GetReadSlot orders a read in this node's group and returns its slot. Whatever
 	// the clocks, that follows every slot of the group that was decided before the call.
 	GetReadSlot(context.Context, *GetReadSlotRequest) (*GetReadSlotResponse, error)
@@ -383,6 +398,9 @@ func (UnimplementedAdminServer) FinalizeUpgrade(context.Context, *FinalizeUpgrad
 }
 func (UnimplementedAdminServer) ComputeChecksum(context.Context, *ComputeChecksumRequest) (*ComputeChecksumResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ComputeChecksum not implemented")
+}
+func (UnimplementedAdminServer) PrioritizeShards(context.Context, *PrioritizeShardsRequest) (*PrioritizeShardsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PrioritizeShards not implemented")
 }
 func (UnimplementedAdminServer) GetReadSlot(context.Context, *GetReadSlotRequest) (*GetReadSlotResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReadSlot not implemented")
@@ -594,6 +612,24 @@ func _Admin_ComputeChecksum_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_PrioritizeShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PrioritizeShardsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).PrioritizeShards(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_PrioritizeShards_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).PrioritizeShards(ctx, req.(*PrioritizeShardsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_GetReadSlot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetReadSlotRequest)
 	if err := dec(in); err != nil {
@@ -784,6 +820,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ComputeChecksum",
 			Handler:    _Admin_ComputeChecksum_Handler,
+		},
+		{
+			MethodName: "PrioritizeShards",
+			Handler:    _Admin_PrioritizeShards_Handler,
 		},
 		{
 			MethodName: "GetReadSlot",
