@@ -21,7 +21,7 @@ const (
 	answeredReadPeriod      = 500 * time.Millisecond
 	maxAnsweredReadBytes    = 2 << 20
 	answeredReadMemoryBytes = 64
-	// The budget for comparing local reads while reads are short of capacity, in the cost of calls.
+	// The budget for comparing large local reads, or small ones while reads are short of capacity, in the cost of calls.
 	comparedCostPerSecond, comparedBurstCost = 250, 250
 	comparisonLimitHold                      = 5 * time.Second
 )
@@ -99,10 +99,12 @@ func (c *Coordinator) requestComparison(r *localRead, size int) {
 	if context.Layout.RegionCount == 1 {
 		return
 	}
-	isLimited := c.localReads.isLimited(r) || context.Now < c.reads.limitedUntil
+	isLimited, cost := c.localReads.isLimited(r) || context.Now < c.reads.limitedUntil, r.call.cost+size/costUnitBytes
 	var encoded encodedRange
-	isCompared := size < protocol.LargeResultBytes &&
-		(!isLimited || c.reads.budget.Take(context.Now, r.call.cost+size/costUnitBytes, comparedCostPerSecond, comparedBurstCost))
+	isCompared := !isLimited
+	if isLarge := size >= protocol.LargeResultBytes; isLarge != isLimited { // A large read is never compared while reads are limited.
+		isCompared = c.reads.budget.Take(context.Now, cost, comparedCostPerSecond, comparedBurstCost)
+	}
 	if isCompared {
 		encoded, isCompared = reads.addRequest(plan)
 	}
