@@ -28,7 +28,7 @@ Version 5 has no such field, so until the upgrade is finalized a coordinator [es
 | The same with 300 s, three regions and two groups | 346,943 in 240 s, without a stall; at most 272 MiB used on the node observed |
 | Get and delete of 538 values of 400 KB, 200 clients | All in about 190 s, with no gap over 1.6 s |
 
-**Cost.** The 1,200,000 results of that test take more space than the disk has after all its receipts are deleted, so they must be spread over several windows, and the test times out with the default one. Batches are hardly limited.
+**Cost.** The 1,200,000 results of that test take more space than the disk has after all its receipts are deleted, so they must be spread over several windows, and the test times out with the default one. Batches are [limited by their size](batched_deletions_fill_disk.md).
 A deletion with a get reserves 1 MiB, so on a nearly full disk of a few hundred MiB only a few are in flight.
 
 **Tests.** `space.TestResultsOfDeletionsNeverFillTheDiskAndNeverStop`, `health.TestDeletionRateOfAMajorityReachesEveryNode`, and those in `coordinator/deletion_budget_test.go`.

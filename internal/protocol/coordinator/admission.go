@@ -243,10 +243,13 @@ func (c *Coordinator) findUnavailability(pending *call) (err *txn.Error) {
 	return err
 }
 
-// findSpaceRefusal returns the reason why plan may not add its data, or nil.
+// findSpaceRefusal returns the reason why the disks have no room for plan, or nil.
 func (c *Coordinator) findSpaceRefusal(plan *txn.Plan) *txn.Error {
 	if index := slices.IndexFunc(plan.Groups, c.context.View.IsLowOnSpace); index >= 0 && plan.AddsData() {
 		return newRefusal(txn.CodeUnavailable, fmt.Sprintf("the disks of replica group %d are nearly full, so it accepts only reads and deletions", plan.Groups[index]), unavailableRetryAfter)
+	}
+	if c.isDeletionTooLarge(plan) {
+		return errDeletionTooLarge
 	}
 	return nil
 }

@@ -69,7 +69,7 @@ type callState struct {
 	placement             *topology.Placement // That of plan, or nil.
 	shape                 outputShape
 	deletionBudget        *deletionBudget // That in which it holds a reservation, or nil.
-	countsOutputs         bool            // That budget is charged for its outputs. See version5ResultBytes.
+	countsOutputs         bool            // That budget is charged for its request and outputs. See version5ResultBytes.
 	refusedPlan           *txn.Plan       // That of the write whose result plan looks up, or nil.
 	spaceRefusal          *txn.Error      // The error of a call that is a lookup for lack of space, if it finds no result.
 	cost, responseCost    int

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -17,12 +18,17 @@ const (
 	// deletionBurst is the time for which an unused rate accumulates.
 	deletionBurst = 2 * time.Second
 	// version5ResultBytes is what the results of one request window may take on a disk of unknown size that is low on space,
-	// without their outputs: one large value would stop all deletions for many seconds.
+	// without their requests and outputs: one large value would stop all deletions for many seconds.
 	version5ResultBytes = 6 << 20
+	// The keys of a deletion have requestCopyCount copies for about requestLifetime: in the vote log, the records and the tombstones.
+	requestCopyCount, requestLifetime = 3, 10 * time.Second
 )
 
 var errDeletionsLimited = newRefusal(txn.CodeOverloaded,
 	"the disks of a replica group are nearly full, and limit the rate of deletions; many keys per transaction, without gets, need the least space", unavailableRetryAfter)
+
+var errDeletionTooLarge = newRefusal(txn.CodeUnavailable,
+	"the disks of a replica group are nearly full, and have no room to log this request; delete fewer keys per transaction", unavailableRetryAfter)
 
 // deletionBudget is this coordinator's token bucket for the results of deletions in one home group.
 type deletionBudget struct {
@@ -42,12 +48,29 @@ func (c *Coordinator) getDeletionRate(group int) float64 {
 	return float64(view.Groups[group].DeletionRate)
 }
 
+func isDeletion(plan *txn.Plan) bool {
+	return !plan.ReadOnly && plan.Transfer == nil && !plan.AddsData() && !plan.IsSystemOnly()
+}
+
+// getRequestCharge returns the size of a result that takes as much space over time as the copies of the request of plan.
+func (c *Coordinator) getRequestCharge(plan *txn.Plan) float64 {
+	return float64(requestCopyCount*plan.Size) * requestLifetime.Seconds() / (c.context.RequestWindow + requestLifetime).Seconds()
+}
+
+// isDeletionTooLarge reports whether a disk would fill if each coordinator admitted one call like plan. One of a single key always passes.
+func (c *Coordinator) isDeletionTooLarge(plan *txn.Plan) bool {
+	return plan.Size > 2*txn.MaxKeyBytes && slices.ContainsFunc(plan.Groups, func(group int) bool {
+		rate := float64(c.context.View.Groups[group].DeletionRate)
+		return rate != 0 && c.getRequestCharge(plan) > rate/float64(c.getShareCount(group))*requestLifetime.Seconds()
+	}) && isDeletion(plan)
+}
+
 // findDeletionBudget returns the current budget that limits pending, or nil.
 func (c *Coordinator) findDeletionBudget(pending *call) *deletionBudget {
 	plan := &pending.plan
 	group := plan.Groups[0]
 	rate := c.getDeletionRate(group)
-	if rate == 0 || plan.ReadOnly || plan.Transfer != nil || pending.spaceRefusal != nil || plan.AddsData() || plan.IsSystemOnly() {
+	if rate == 0 || pending.spaceRefusal != nil || !isDeletion(plan) {
 		return nil
 	}
 	budget, now := c.admission.deletions[group], c.context.Now
@@ -66,7 +89,9 @@ func (b *deletionBudget) hasRoom(kind admissionKind) bool {
 func (c *Coordinator) reserveResult(pending *call) {
 	if budget := c.findDeletionBudget(pending); budget != nil {
 		pending.deletionBudget, pending.countsOutputs = budget, c.context.View.Groups[pending.plan.Groups[0]].DeletionRate != 0
-		budget.reservedBytes += getMaxResultBytes(pending)
+		if budget.reservedBytes += getMaxResultBytes(pending); pending.countsOutputs {
+			budget.balanceBytes -= c.getRequestCharge(&pending.plan)
+		}
 	}
 }
 

@@ -2,6 +2,8 @@ package coordinator_test
 
 import (
 	"math"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,4 +82,26 @@ func TestVersion5ChargesNoOutputsAgainstADiskOfUnknownSize(t *testing.T) {
 		h.submitCall(txn.Call{Request: &txn.Request{ID: h.newRequest(txn.Get).ID, Operations: []txn.Operation{{Kind: txn.Get, Key: homeKey}, {Kind: txn.Delete, Key: homeKey}}}})
 	}
 	require.Equal(t, 10, h.getAdmittedCount())
+}
+
+func TestDeletionsOfLongKeysAreLimitedByTheirRequestSize(t *testing.T) {
+	h := newHarness(t)
+	h.context.RequestWindow = 5 * time.Minute
+	h.context.View.Groups[homeGroup].DeletionRate = 5000
+	h.runFor(time.Minute)
+	submitDeletion := func(keyCount int) {
+		request := h.newRequest(txn.Delete)
+		request.Operations = append(request.Operations[:1], slices.Repeat([]txn.Operation{{Kind: txn.Delete, Key: strings.Repeat("k", 1000)}}, keyCount)...)
+		h.submitCall(txn.Call{Request: request})
+	}
+	submitDeletion(1000)
+	lookup := h.takeAttempt()
+	require.Less(t, len(lookup.program), 128)
+	h.sendLookupMiss(lookup)
+	require.Contains(t, h.requireError(txn.CodeUnavailable).Err.Message, "delete fewer keys")
+
+	for range 3 {
+		submitDeletion(200)
+	}
+	require.Equal(t, 2, h.getAdmittedCount(), "the lookup and one deletion")
 }
