@@ -4,8 +4,11 @@
 
 **Cause.** Each process takes a higher incarnation when it learns of the other's, about once per round trip. While the group decided nothing, each incarnation started a generation before the previous exchange of states had ended.
 
-**Fix.** After it has started a generation, a process starts no other for 1 s, doubling up to 8 s. That only delays a step, so it is safe beside any release.
+**Fix.** From its second change of incarnation on, a process starts no generation for 1 s after each, doubling up to 8 s. So it starts none while the other process keeps superseding it. That only delays a step, so it is safe beside any release.
 
-**Cost.** A process that learns of a higher incarnation just after it has started a generation waits that long for the next.
+**Failed attempt.** The delay first counted from the process's own last generation. Four processes then began one every 2 s, and a later test with fsyncs of 1.3 s saw about 30 in a minute.
+That test now sees none, but still no commit, for [another reason](slow_majority_is_refused.md). With fsyncs of 1.0 s, its longest gap fell from 15.0 and 24.9 s to 8.8 s (one run).
 
-**Test.** `simulation.TestGroupResumesAfterAStallWhileANodeHasTwoProcesses`.
+**Cost.** Once the other process has stopped, a group that needs the remaining one waits up to 8 s for its generation.
+
+**Tests.** `simulation.TestGroupResumesAfterAStallWhileANodeHasTwoProcesses`, `TestSecondProcessesRepeatNoGenerationsBesideASlowMajority`.

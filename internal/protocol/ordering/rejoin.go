@@ -16,8 +16,9 @@ const (
 	// maxStalledIntervals is the number of those periods in which a learner may hear its peers, and
 	// none of them decide a slot, before it starts a generation.
 	maxStalledIntervals = 10
-	// After it has started a generation, a process starts no other for a delay that doubles between these bounds. It takes a
-	// new incarnation once per round trip while another process of its node runs, and its peers must finish their exchange.
+	// From its second change of incarnation on, a process starts no generation for a delay that doubles between these bounds.
+	// An old or empty disk explains one change. More show that another process of its node runs: that one would supersede
+	// the incarnation before its first vote, so the generation would only interrupt the peers.
 	minGenerationDelay = time.Second
 	maxGenerationDelay = 8 * time.Second
 	// maxFenceLead is how long a learner is prepared to wait for its fence. Only a majority of
@@ -37,6 +38,12 @@ type announcer struct {
 	stalledIntervalCount int
 
 	generationDelay, nextGenerationAt time.Duration
+}
+
+// delayGeneration follows each change of the own incarnation.
+func (a *announcer) delayGeneration(now time.Duration) {
+	a.nextGenerationAt = now + a.generationDelay
+	a.generationDelay = min(max(2*a.generationDelay, minGenerationDelay), maxGenerationDelay)
 }
 
 // IsVoting reports whether the replica votes in its current generation.
@@ -65,6 +72,7 @@ func (r *Replica) followMembership() {
 	if self := r.context.Region; current.Incarnations[self] != previous.Incarnations[self] {
 		r.context.Counters[protocol.IncarnationBumps]++
 		r.recovery.isLoggingVotes, r.durability.isRebuilt = false, false
+		r.announcer.delayGeneration(r.context.Now)
 	} else if current.Incarnations != previous.Incarnations {
 		r.context.Counters[protocol.PeerRestarts]++
 	}
@@ -101,10 +109,8 @@ func (r *Replica) pollMembership() {
 			r.startRebuild(fence)
 		}
 	}
-	if a := &r.announcer; !m.IsParticipant() && r.context.Now >= a.nextGenerationAt && r.isGenerationNeeded() {
+	if !m.IsParticipant() && r.context.Now >= r.announcer.nextGenerationAt && r.isGenerationNeeded() {
 		m.StartGeneration()
-		a.generationDelay = min(max(2*a.generationDelay, minGenerationDelay), maxGenerationDelay)
-		a.nextGenerationAt = r.context.Now + a.generationDelay
 	}
 	r.followMembership()
 	if m.IsParticipant() {
