@@ -9,6 +9,8 @@
 **Fix.** [Announcements are relayed](blocked_link_beside_copying_replica.md). A replica whose majority has only relay paths takes the confirmed time of the other groups in its region.
 That still keeps one wrong clock from closing slots far ahead. A node of the fifth release sends none, and the group then stops as before.
 
-**What remains.** Clock samples, records and snapshots need a direct link within the group. A replica that starts or is far behind needs one to a current peer, which `simulation.TestReplicaThatStartsWithoutADirectLinkToItsGroupCounts` shows as an expected failure.
+**What remains.** Clock samples, records and snapshots need a direct link within the group. A replica that starts or is behind needs one to a current peer.
+In a model-run test of ordering, a replica that had missed 3 s left its group without a commit for 45 s, until the direct link returned (3 of 3 runs); after 1 s, commits continued.
+`simulation.TestReplicaThatStartsWithoutADirectLinkToItsGroupCounts` and `TestReplicaThatIsBehindWithoutADirectLinkToItsGroupCounts` are the expected failures.
 
 **Test.** `simulation.TestMajorityThatIsConnectedOnlyThroughAnotherGroupCommits`.

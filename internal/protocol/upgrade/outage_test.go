@@ -1,25 +1,27 @@
 package upgrade
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/membership"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
-// restartGroup crashes all replicas of a group after only node 0 has promised, and starts the last rollbackCount
+// restartGroup crashes all replicas of a group after the first promisedCount have promised, and starts the last rollbackCount
 // of them with earlierRelease. It reports whether any replica has a quorum among the peers whose handshakes succeed.
-func restartGroup(t *testing.T, regionCount, rollbackCount int) (hasQuorum bool) {
+func restartGroup(t *testing.T, regionCount, promisedCount, rollbackCount int) (hasQuorum bool) {
 	const epoch = 1
 	nodes, machines := make([]Node, regionCount), make([]membership.Machine, regionCount)
 	for region := range nodes {
 		node := Node{Supported: laterRelease, Record: Record{Active: earlierRelease.Max}}
-		if region == 0 {
-			for peer := 1; peer < regionCount; peer++ {
-				node.GroupPeers = append(node.GroupPeers, topology.NodeID(peer))
+		if region < promisedCount {
+			for offset := 1; offset < regionCount; offset++ {
+				node.GroupPeers = append(node.GroupPeers, topology.NodeID((region+offset)%regionCount))
 			}
 			require.NoError(t, node.Promise(Attempt{laterRelease.Max, epoch}))
 		} else if region >= regionCount-rollbackCount {
@@ -50,10 +52,22 @@ func restartGroup(t *testing.T, regionCount, rollbackCount int) (hasQuorum bool)
 }
 
 func TestGroupResumesAfterACrashOfAllNodesDuringFinalize(t *testing.T) {
-	require.True(t, restartGroup(t, 3, 0))
-	require.True(t, restartGroup(t, 3, 1))
-	require.True(t, restartGroup(t, 5, 4))
-	require.True(t, restartGroup(t, 3, 2), "no replica has a quorum, so none can cancel the attempt")
+	require.True(t, restartGroup(t, 3, 1, 0))
+	require.True(t, restartGroup(t, 3, 1, 1))
+	require.True(t, restartGroup(t, 5, 1, 4))
+	require.True(t, restartGroup(t, 3, 1, 2), "no replica has a quorum, so none can cancel the attempt")
+}
+
+func TestGroupResumesAfterACrashDuringFinalizeAndTheRollbackOfAMinority(t *testing.T) {
+	for _, regionCount := range []int{3, 5} {
+		promisedCount := regionCount/2 + 1
+		require.True(t, restartGroup(t, regionCount, promisedCount, 0))
+		var violation error
+		if !restartGroup(t, regionCount, promisedCount, regionCount-promisedCount) {
+			violation = fmt.Errorf("none of %d replicas has a quorum, so none can cancel the attempt", regionCount)
+		}
+		knownbug.ExpectFailure(t, "minority_rollback_stops_group", violation)
+	}
 }
 
 func TestPromiseEndsOnlyIfAMajorityOfTheGroupHasRolledBackSince(t *testing.T) {

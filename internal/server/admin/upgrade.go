@@ -49,7 +49,7 @@ func DescribeUpgrade(cluster *adminv1.ClusterStatus) string {
 	case active == 0:
 		return "The nodes run a release without rolling upgrades."
 	case promised > active:
-		return fmt.Sprintf("%s Version %d is being activated; that succeeds or is canceled within a minute.", text, promised)
+		return fmt.Sprintf("%s Version %d is being activated; if that lasts over a minute, run the later release on every node.", text, promised)
 	case supported <= active:
 		return text
 	case len(missingNames) > 0:

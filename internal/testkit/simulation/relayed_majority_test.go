@@ -29,6 +29,31 @@ func TestMajorityThatIsConnectedOnlyThroughAnotherGroupCommits(t *testing.T) {
 	})
 }
 
+func TestReplicaThatIsBehindWithoutADirectLinkToItsGroupCounts(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 2), func(s *script) {
+		tryTransfer := func() bool {
+			return s.commitWithRetries(newTransfer(s.drawAccount(0), s.drawAccount(0)), s.hosts[0], 20*time.Second, true) != nil
+		}
+		s.warmUp()
+		unblockLinks := s.network.blockLinks(func(from, to topology.NodeID) bool { return max(from, to) == 2 })
+		endOutage := s.network.blockLinks(func(from, to topology.NodeID) bool { return from == 2 || to == 2 })
+		for range 3 {
+			require.True(t, tryTransfer())
+			s.runFor(time.Second)
+		}
+		s.crashHost(s.hosts[1], 0)
+		endOutage()
+		s.runFor(5 * time.Second)
+		var violation error
+		if !tryTransfer() {
+			violation = errors.New("group 0 commits nothing although nodes 0 and 2 have a path through group 1")
+		}
+		knownbug.ExpectFailure(t, "relayed_majority_stops", violation)
+		unblockLinks()
+	})
+}
+
 func TestReplicaThatStartsWithoutADirectLinkToItsGroupCounts(t *testing.T) {
 	t.Parallel()
 	runScript(t, newScriptProfile(3, 2), func(s *script) {
