@@ -179,3 +179,9 @@ and the loads that permit no failed call still use no retry helper.
 
 The [promise audit](promise-audit.md#failed-runs) replaced its timeout for a change of the groups by a check of progress, with its faults suspended after 30 s.
 No document promises a duration, and a change must still complete, so no promise goes unchecked. It does not show that a change ends while faults continue.
+
+## A filler that exceeded its disk
+
+`outagetest.TestReplicaReportsASnapshotThatDoesNotFitUntilKeysAreDeleted` timed out once in about 20 runs on a loaded host, and 3 of 45 further starts took 30 s. Its filler is written beside the emulated limit while the node
+is down. If the node had stopped with 6 MiB of the items' records and 10 MiB of log, the directory held 4 MiB more than the disk, which no real disk can, and the start waited although it had its reserve.
+The tests with that filler now first wait until those records are deleted, as they already were in most runs. No assertion changed.

@@ -52,6 +52,14 @@ func startWithLargeStores(t *testing.T, changes ...func(*config.Cluster)) *fault
 	return load
 }
 
+// waitUntilFillerFits precedes a stop of outdatedNode. A filler bypasses the emulated limit, and beside the items' records it would
+// exceed the disk, so that not even the reserve would free a block for the start.
+func waitUntilFillerFits(load *faulttest.TradeLoad) {
+	load.WaitUntil("the deletion of the items' records", func() bool {
+		return load.GetMetric(outdatedNode, `forestamp_disk_usage_bytes{kind="records"}`) < 1<<20
+	})
+}
+
 func deleteItems(t *testing.T, load *faulttest.TradeLoad, count int) {
 	deletion := client.NewTxn()
 	for index := range count {
@@ -95,7 +103,9 @@ func TestSnapshotReplacesAStoreOfOverHalfTheDiskThroughAPowerLoss(t *testing.T) 
 }
 
 func TestReplicaReportsASnapshotThatDoesNotFitUntilKeysAreDeleted(t *testing.T) {
-	load := startWithOutdatedReplica(t)
+	load := startWithLargeStores(t)
+	waitUntilFillerFits(load)
+	stopUntilOutdated(load, (*localcluster.Node).Crash)
 	require.NoError(t, os.WriteFile(filepath.Join(load.GetNode(outdatedNode).GetDataDirectory(), "filler"), make([]byte, 28<<20), 0o600))
 	load.ApplyToNodes((*localcluster.Node).Restart, outdatedNode)
 	problem := regexp.MustCompile(`node r2n0 is rebuilding( and disk-full)?: it needs \d+ MiB more disk space for a snapshot of 5\d MiB`)
@@ -162,6 +172,7 @@ func checkFilesContain(directory, suffix string, secret []byte) (isFound bool) {
 // checkErasureWithoutSpace requires that outdatedNode erases a value although takeSpace leaves it no room for a snapshot.
 func checkErasureWithoutSpace(t *testing.T, takeSpace func(*faulttest.TradeLoad)) {
 	load := startWithLargeStores(t, func(file *config.Cluster) { file.RequestWindowSeconds, file.ErasureBoundSeconds = 30, 120 })
+	waitUntilFillerFits(load)
 	directory, secret := load.GetNode(outdatedNode).GetDataDirectory(), generateItem(itemCount)[:64]
 	require.NotNil(t, load.RetryUnrecorded(2, client.NewTxn().Put("secret", secret)))
 	require.NotNil(t, load.RetryUnrecorded(2, client.NewTxn().Delete("secret")))
