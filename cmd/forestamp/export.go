@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -80,5 +82,6 @@ func visitStoredRows(command *cobra.Command, location string, instant *pointFlag
 		return backup.VisitBackupRows(command.Context(), location, patterns, command.ErrOrStderr(), visit)
 	}
 	defer point.Close()
+	signal.Ignore(syscall.SIGPIPE) // It would end the process with its pin in the archive.
 	return point.VisitRows(command.Context(), patterns, command.ErrOrStderr(), visit)
 }

@@ -18,6 +18,7 @@
 | 100 | 14 | 116 batches; one disk without a free block | 107 and 78 batches; one disk without a free block in the first |
 
 **Cost and limits.** Large batches are slower or refused on nearly full small disks, and other deletions wait behind their debt. Tombstones stay until a compaction and the rate is that of a majority,
-so the fullest replica can still run out. The keys that a `delete_prefix` finds are not charged, and only the home group's budget is.
+so the fullest replica can still run out. The keys that a `delete_prefix` finds are not charged, and only the home group's budget is. Through that gap, a model-run test filled two of three disks in 2 of 4 runs,
+with batches whose first key was in another group. That is open: a call waits in the queue of one budget, and would need those of all its groups.
 
-**Test.** `coordinator.TestDeletionsOfLongKeysAreLimitedByTheirRequestSize`.
+**Test.** `coordinator.TestDeletionsOfLongKeysAreLimitedByTheirRequestSize`; `TestDeletionsOfLongKeysAreLimitedOutsideTheirHomeGroup` is an expected failure.

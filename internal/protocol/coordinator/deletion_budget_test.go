@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -104,4 +107,23 @@ func TestDeletionsOfLongKeysAreLimitedByTheirRequestSize(t *testing.T) {
 		submitDeletion(200)
 	}
 	require.Equal(t, 2, h.getAdmittedCount(), "the lookup and one deletion")
+}
+
+func TestDeletionsOfLongKeysAreLimitedOutsideTheirHomeGroup(t *testing.T) {
+	const callCount = 3
+	h := newHarness(t)
+	h.context.RequestWindow = 5 * time.Minute
+	h.context.View.Groups[otherGroup].DeletionRate = 5000
+	h.runFor(time.Minute)
+	deletion := txn.Operation{Kind: txn.Delete, Key: protocoltest.FindGroupKey(h.context.Layout, otherGroup) + strings.Repeat("k", 1000)}
+	for range callCount {
+		request := h.newRequest(txn.Delete)
+		request.Operations = append(request.Operations[:1], slices.Repeat([]txn.Operation{deletion}, 200)...)
+		h.submitCall(txn.Call{Request: request})
+	}
+	var violation error
+	if h.getAdmittedCount() == callCount {
+		violation = errors.New("all calls are admitted, although each uses up the rate of the other group")
+	}
+	knownbug.ExpectFailure(t, "batched_deletions_fill_disk", violation)
 }

@@ -1,12 +1,14 @@
 package archivetest
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"sort"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -212,4 +214,24 @@ func TestRestoreIntoAnArchivedClusterIsAGap(t *testing.T) {
 	require.ErrorAs(t, err, &failure)
 	require.Equal(t, client.CodeExpired, failure.Code)
 	require.Equal(t, "1", target.exportRows()["count"].Value)
+}
+
+func TestExportIntoAClosedPipeLeavesNoPin(t *testing.T) {
+	f := newFixture(localclustertest.StartParallel(t, localcluster.Options{RegionCount: 1, GroupCount: 1}))
+	value := make([]byte, 300<<10) // Its JSON exceeds the buffer of the output.
+	f.RequireCommit(f.ConnectClient(0), client.NewTxn().Put("a", value))
+	f.startArchiver(0)
+	at := f.waitUntilRestorable(time.Time{})
+	reader, writer, err := os.Pipe()
+	require.NoError(t, errors.Join(err, reader.Close()))
+	defer writer.Close()
+	command := f.newCommand(f.NewTimeoutContext(), 0, "export", "-", "--backup", f.location, "--at", at.Format(time.RFC3339Nano))
+	command.Stdout = writer
+	var message strings.Builder
+	command.Stderr = &message
+	require.Error(t, command.Run())
+	pins, err := filepath.Glob(filepath.Join(f.location, "pin-*"))
+	require.NoError(t, err)
+	require.Empty(t, pins)
+	require.Contains(t, message.String(), "broken pipe")
 }
