@@ -110,6 +110,7 @@ those commits tried and removed survive only as their descriptions here.
 - [Thirty servers](thirty-servers.md)
 - [Runs of the third release](third-release-runs.md)
 - [Runs of the fifth release](fifth-release-runs.md)
+- [What the fixes of version 6 cost](cost-of-version-6.md)
 - [Runs of `peak_faults.toml`](peak-faults-runs.md)
 - [Further measurements](further-measurements.md)
 - [The load generator](load-generator.md)
