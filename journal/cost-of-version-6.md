@@ -15,4 +15,5 @@
 | 969a730 | 511 | 1.059 | 1.720 | 2.25 | 9,730 | Fail; its virtual CPUs waited 613 s for the host, against at most 14 s in the others |
 
 **Result.** The median CPU per trade is 5% higher, which is within the spread of either build, so three pairs neither show nor exclude a cost of that size. Latency is unchanged in the undisturbed runs.
+`first_trades.toml` passed three of three with both 6b63c96 and 4a09889, at 688 to 790 and 713 to 741 µs per trade. The new build failed its latency checks twice on a host whose other work took 18 cores in the run that recorded it.
 Capacity, uncached data and separate machines were not measured.

@@ -184,4 +184,5 @@ No document promises a duration, and a change must still complete, so no promise
 
 `outagetest.TestReplicaReportsASnapshotThatDoesNotFitUntilKeysAreDeleted` timed out once in about 20 runs on a loaded host, and 3 of 45 further starts took 30 s. Its filler is written beside the emulated limit while the node
 is down. If the node had stopped with 6 MiB of the items' records and 10 MiB of log, the directory held 4 MiB more than the disk, which no real disk can, and the start waited although it had its reserve.
-The tests with that filler now first wait until those records are deleted, as they already were in most runs. No assertion changed.
+The tests with that filler now first wait until those records are deleted, as they already were in most runs. So does the case with a blocked store, which shares their set-up.
+A model-run review found the same assertions, on that narrower set-up.

@@ -12,3 +12,5 @@ That test now sees none, but still no commit, for [another reason](slow_majority
 **Cost.** Once the other process has stopped, a group that needs the remaining one waits up to 8 s for its generation.
 
 **Tests.** `simulation.TestGroupResumesAfterAStallWhileANodeHasTwoProcesses`, `TestSecondProcessesRepeatNoGenerationsBesideASlowMajority`.
+
+**Not reproduced.** By a model-run reading, a node that the majority needs never starts a generation if its replaced process supersedes it every 2 to 7 s, because each change restarts the delay. Stopping that process ends it.

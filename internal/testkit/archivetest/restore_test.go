@@ -224,7 +224,7 @@ func TestExportIntoAClosedPipeLeavesNoPin(t *testing.T) {
 	at := f.waitUntilRestorable(time.Time{})
 	reader, writer, err := os.Pipe()
 	require.NoError(t, errors.Join(err, reader.Close()))
-	defer writer.Close()
+	defer func() { require.NoError(t, writer.Close()) }()
 	command := f.newCommand(f.NewTimeoutContext(), 0, "export", "-", "--backup", f.location, "--at", at.Format(time.RFC3339Nano))
 	command.Stdout = writer
 	var message strings.Builder
