@@ -99,11 +99,15 @@ func (c *exchangeClient) sendTrade(sent *trade, h *host, isHedge bool) {
 		if sent.resultTime != 0 || current.reply != nil {
 			return
 		}
-		if standby := c.chooseNode(group + 1); c.now >= current.dueTime && c.getLag(h) >= clientHedgeLag && c.getLag(standby) < clientAvoidLag {
+		dueTime := current.dueTime
+		if sent.IsReadOnly() { // The standby gets no copy of its result.
+			dueTime = 0
+		}
+		if standby := c.chooseNode(group + 1); c.now >= dueTime && c.getLag(h) >= clientHedgeLag && c.getLag(standby) < clientAvoidLag {
 			c.hedgeCount++
 			c.sendTrade(sent, standby, true)
 		} else {
-			c.scheduleAction(max(current.dueTime-c.now, clientAvoidLag), pollHedge)
+			c.scheduleAction(max(dueTime-c.now, clientAvoidLag), pollHedge)
 		}
 	}
 	if !isHedge {
