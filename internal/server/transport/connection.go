@@ -37,8 +37,10 @@ type connection struct {
 	kind         connectionKind
 	isAdditional bool // Opened for redundancy; closes after idleTimeout.
 
-	socket      *socket // Nil while disconnected.
-	isRemoved   bool    // From the rotation. A dial that is in progress closes its socket.
+	// socket is dialedSocket or an accepted duplex socket. Both are nil while disconnected.
+	socket, dialedSocket *socket
+
+	isRemoved   bool // From the rotation. A dial that is in progress closes its socket.
 	isDialing   bool
 	isWriting   bool // The writer goroutine owns socket.
 	redialAt    time.Duration
@@ -119,35 +121,47 @@ func (c *connection) startDial(now time.Duration) {
 // runConnection dials, and resets the state when the dial or the socket fails.
 func (c *connection) runConnection() {
 	transport, mutex := c.peer.transport, &c.peer.mutex
-	if socket, err := transport.dialPeer(transport.ctx, c.peer, c.kind); err == nil {
-		mutex.Lock()
-		c.socket, c.isDialing = socket, false
-		c.backoff.Reset()
-		if c.isRemoved {
-			socket.close()
-		} else if len(c.queue) > 0 {
-			c.startWriter()
-		}
-		mutex.Unlock()
-		c.waitUntilClosed(socket)
-		socket.close()
+	if socket, err := transport.dialPeer(transport.ctx, c.peer, hello{kind: c.kind, isDuplex: c.offersDuplex()}); err == nil {
+		c.serveSocket(socket)
 	}
 	mutex.Lock()
 	defer mutex.Unlock()
-	// After a failed dial, the bulk connection would outlast a partition, and then wait for a retransmission timer that has
-	// backed off. After a broken connection, a firewall may have dropped both flows. An idle one is cheap
-	// to replace, but a busy one may hold a frame that a slow link has carried for seconds.
-	if bulk := &c.peer.bulk; c == &c.peer.primary && bulk.socket != nil {
-		if c.socket == nil || !bulk.isWriting && bulk.socket.countUnacknowledgedBytes() == 0 {
-			bulk.socket.close()
-		} else {
-			bulk.socket.closeUnlessAcknowledged(bulkConfirmationTimeout)
-		}
+	if c.socket != nil {
+		c.socket.close()
+	}
+	if c == &c.peer.primary {
+		c.peer.confirmBulkConnection()
 	}
 	transport.counters.droppedFrames.Add(uint64(len(c.queue)))
 	c.addQueuedBytes(-c.queuedBytes)
-	c.socket, c.isDialing, c.isWriting, c.queue, c.inFlight = nil, false, false, nil, nil
+	c.socket, c.dialedSocket, c.isDialing, c.isWriting, c.queue, c.inFlight = nil, nil, false, false, nil, nil
 	c.redialAt = hrtimer.Now() + c.backoff.GetNextDelay()
+}
+
+// serveSocket sends on a dialed socket until that closes.
+func (c *connection) serveSocket(socket *socket) {
+	p := c.peer
+	defer func() { _ = socket.Close() }()
+	var closed <-chan struct{}
+	if socket.isDuplex {
+		if closed = p.transport.poller.addReceiver(p.transport.newReceiver(socket, p, c.kind)); closed == nil {
+			return
+		}
+	}
+	p.mutex.Lock()
+	c.socket, c.dialedSocket, c.isDialing = socket, socket, false
+	c.backoff.Reset()
+	if p.adoptDuplexSocket(); c.isRemoved {
+		socket.close()
+	} else if len(c.queue) > 0 {
+		c.startWriter()
+	}
+	p.mutex.Unlock()
+	if socket.isDuplex {
+		<-closed
+	} else {
+		c.waitUntilClosed(socket)
+	}
 }
 
 // waitUntilClosed relies on the accepting end sending nothing after its hello.

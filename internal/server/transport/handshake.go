@@ -25,9 +25,9 @@ var ErrRejected = errors.New("the peer rejected this node")
 
 var errPartitioned = errors.New("the emulated network is partitioned")
 
-// dialPeer returns a connection to peer whose handshake is complete.
-func (t *Transport) dialPeer(ctx context.Context, peer *peer, kind connectionKind) (*socket, error) {
-	address := peer.getAddress()
+// dialPeer returns a connection to peer whose handshake is complete. It uses the fields kind and isDuplex of request.
+func (t *Transport) dialPeer(ctx context.Context, peer *peer, request hello) (*socket, error) {
+	kind, address := request.kind, peer.getAddress()
 	if address == "" {
 		return nil, fmt.Errorf("dial node %d: neither the cluster file nor the known cluster state has its address", peer.id)
 	}
@@ -47,7 +47,7 @@ func (t *Transport) dialPeer(ctx context.Context, peer *peer, kind connectionKin
 			return err
 		}
 		sentAt := hrtimer.Now()
-		if err := t.writeHello(socket, hello{kind: kind, to: peer.id}); err != nil {
+		if err := t.writeHello(socket, hello{kind: kind, to: peer.id, isDuplex: request.isDuplex}); err != nil {
 			return err
 		}
 		reply, err := t.receiveHello(ctx, socket)
@@ -60,6 +60,7 @@ func (t *Transport) dialPeer(ctx context.Context, peer *peer, kind connectionKin
 			return fmt.Errorf("the cluster files differ, or an address is wrong: it belongs to node %d, expected node %d", reply.from, peer.id)
 		}
 		peer.roundTrip.Store(int64(hrtimer.Now() - sentAt))
+		socket.peerProcessID, socket.isDuplex = reply.processID, request.isDuplex
 		rejection := fmt.Errorf("%w, and logs: %s", ErrRejected, reply.rejection)
 		if reply.kind != kind && len(reply.identity) == 0 {
 			return rejection
@@ -95,7 +96,7 @@ func (t *Transport) acceptHandshake(socket *socket) (request hello, err error) {
 		if err := t.verifyCertificate(socket, request.from); err != nil {
 			return err
 		}
-		socket.peerProcessID = request.processID
+		socket.peerProcessID, socket.isDuplex = request.processID, request.isDuplex && request.kind == kindFrames
 		var rejection error
 		if request.to != t.config.Self {
 			rejection = fmt.Errorf("the cluster files differ, or an address is wrong: node %d dialed this address for node %d", request.from, request.to)

@@ -41,6 +41,7 @@ type hello struct {
 	processID uint64 // Random, and equal for all connections of a Transport.
 	versions  upgrade.Versions
 	rejection string // The reason for kindRejected.
+	isDuplex  bool   // The dialing end reads frames from the connection.
 }
 
 func (h *hello) code(c *codec.Coder) {
@@ -57,6 +58,7 @@ func (h *hello) code(c *codec.Coder) {
 	codec.Uvarint(c, &h.versions.ObservedEpoch)
 	codec.Uvarint(c, &h.versions.PromisedEpoch)
 	codec.String(c, &h.rejection)
+	codec.Bool(c, &h.isDuplex)
 	c.EndSection(section)
 }
 

@@ -17,7 +17,7 @@ const (
 	dialWarningInterval   = time.Minute
 )
 
-// peer holds the state for one other node. Each direction has its own connections.
+// peer holds the state for one other node.
 type peer struct {
 	transport *Transport
 	id        topology.NodeID
@@ -35,6 +35,8 @@ type peer struct {
 	primary, bulk connection
 	rotation      rotation
 	sequence      uint32
+	// duplexSocket is the latest accepted duplex socket, until it closes or primary adopts it.
+	duplexSocket *socket
 	// nextDialWarningAt is 0 unless the last dial has failed.
 	nextDialWarningAt time.Duration
 }
@@ -120,4 +122,19 @@ func (p *peer) resetBackoff() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.primary.redialAt, p.bulk.redialAt = 0, 0
+}
+
+// confirmBulkConnection follows a failure of the primary connection. The caller holds p.mutex.
+//
+// After a failed dial, the bulk connection would outlast a partition, and then wait for a retransmission timer that has
+// backed off. After a broken connection, a firewall may have dropped both flows. An idle one is cheap
+// to replace, but a busy one may hold a frame that a slow link has carried for seconds.
+func (p *peer) confirmBulkConnection() {
+	switch bulk := &p.bulk; {
+	case bulk.socket == nil:
+	case p.primary.socket == nil || !bulk.isWriting && bulk.socket.countUnacknowledgedBytes() == 0:
+		bulk.socket.close()
+	default:
+		bulk.socket.closeUnlessAcknowledged(bulkConfirmationTimeout)
+	}
 }

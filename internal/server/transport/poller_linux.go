@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	hasPoller = true
 	// maxTurnBytes is how much is read from one connection before the next.
 	maxTurnBytes = 256 << 10
 	// maxPollRounds bounds the turns of a connection in one pollSockets call.
@@ -63,29 +64,33 @@ func growDescriptorTable(fd, descriptorCount int) {
 	}
 }
 
-// addReceiver reports whether the poller has duplicated the descriptor of r and
-// reads it from now on. The caller must still close r.socket.
-func (p *poller) addReceiver(r *receiver) bool {
-	fd := -1
-	if r.socket.descriptor != nil {
-		_ = r.socket.descriptor.Control(func(original uintptr) { fd, _ = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+// addReceiver takes r.socket over, before any frame is sent on it, and returns a channel that closes with
+// it. The result is nil if the socket stays as it is.
+func (p *poller) addReceiver(r *receiver) (closed <-chan struct{}) {
+	s := r.socket
+	if s.descriptor == nil {
+		return nil
 	}
-	if fd < 0 {
-		return false
+	fd, err := duplicateDescriptor(s.descriptor)
+	if err != nil {
+		return nil
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.sockets == nil || p.set.addDescriptor(fd) != nil {
 		_ = unix.Close(fd)
-		return false
+		return nil
 	}
-	p.sockets[fd] = &polledSocket{fd: fd, receiver: r}
-	r.socket.source = p.buffer
+	descriptor := &polledDescriptor{fd: fd, closed: make(chan struct{})}
+	p.sockets[fd] = &polledSocket{polledDescriptor: descriptor, receiver: r}
+	p.transport.counters.connectionCount.Add(1)
+	s.close() // The original descriptor is in Go's poller.
+	s.source, s.descriptor, s.writeBlocking, s.close = p.buffer, descriptor, descriptor.writeBlocking, descriptor.shutDown
 	if r.schedule == nil {
 		r.confirmLoss = p.sockets[fd].confirmLoss
 	}
-	p.transport.counters.connectionCount.Add(1)
-	return true
+	p.readSocket(p.sockets[fd]) // TLS may have read frames together with the hello.
+	return descriptor.closed
 }
 
 func (p *poller) setManual(isManual bool) {
@@ -119,21 +124,25 @@ func (p *poller) pollSockets() {
 		events := p.set.listReady()
 		isDrained = len(events) < len(p.set.events)
 		for _, event := range events {
-			socket := p.sockets[int(event.Fd)]
-			socket.remainingBytes, socket.isDrained = maxTurnBytes, false
-			p.buffer.Reset(socket)
-			if err := socket.receiver.receiveFrames(); !errors.Is(err, errWouldBlock) {
-				p.closeSocket(socket.fd)
-			}
-			isDrained = isDrained && socket.isDrained
+			isDrained = p.readSocket(p.sockets[int(event.Fd)]) && isDrained
 		}
 	}
 }
 
+// readSocket gives socket one turn.
+func (p *poller) readSocket(socket *polledSocket) (isDrained bool) {
+	socket.remainingBytes, socket.isDrained = maxTurnBytes, false
+	p.buffer.Reset(socket)
+	if err := socket.receiver.receiveFrames(); !errors.Is(err, errWouldBlock) {
+		p.closeSocket(socket.fd)
+	}
+	return socket.isDrained
+}
+
 func (p *poller) closeSocket(fd int) {
-	delete(p.sockets, fd)
 	p.set.removeDescriptor(fd)
-	_ = unix.Close(fd)
+	p.sockets[fd].close()
+	delete(p.sockets, fd)
 	p.transport.counters.connectionCount.Add(-1)
 }
 
@@ -149,7 +158,7 @@ func (p *poller) close() {
 
 // polledSocket reads a non-blocking descriptor, in turns.
 type polledSocket struct {
-	fd             int
+	*polledDescriptor
 	receiver       *receiver
 	remainingBytes int
 	isDrained      bool // A read of this turn was short, so another would fail.

@@ -47,10 +47,16 @@ func (t *Transport) serveConnection(socket *socket, from *peer, kind connectionK
 	socket.configureOptions(kind, false, from.isRemote)
 	switch {
 	case kind == kindFrames || kind == kindBulk:
-		// The poller would delay other connections while it reads a large bulk frame.
-		if r := t.newReceiver(socket, from, kind); kind == kindBulk || !t.poller.addReceiver(r) {
+		r := t.newReceiver(socket, from, kind)
+		var closed <-chan struct{}
+		if kind == kindFrames { // The poller would delay other connections while it reads a large bulk frame.
+			closed = t.poller.addReceiver(r)
+		}
+		if closed == nil {
 			socket.source = bufio.NewReaderSize(socket.Conn, readBufferBytes)
 			_ = r.receiveFrames()
+		} else if socket.isDuplex {
+			from.serveDuplexSocket(socket, closed)
 		}
 	case kind == kindStream && t.config.HandleStream != nil:
 		t.config.HandleStream(from.id, t.newStream(socket, from.id))

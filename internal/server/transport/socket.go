@@ -7,7 +7,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/server/hrtimer"
@@ -28,6 +27,9 @@ const (
 
 var bufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
+// descriptor calls a function with a file descriptor that stays open meanwhile, or fails if it is closed.
+type descriptor interface{ Control(func(fd uintptr)) error }
+
 // socket is a TCP connection with an optional TLS layer above it. appendFrame
 // collects the output of that layer in a buffer, so that a frame can be
 // encrypted and then written without blocking. One goroutine writes at a time.
@@ -39,14 +41,19 @@ type socket struct {
 	source io.Reader
 	// close is idempotent and also runs when the Transport closes.
 	close func()
-	// peerProcessID is that of the hello of an accepted connection.
+	// peerProcessID and isDuplex are as in the hellos.
 	peerProcessID uint64
+	isDuplex      bool
 
-	descriptor      syscall.RawConn // Nil if Conn is not a TCP connection.
+	// The poller replaces close, descriptor and writeBlocking when it takes the socket over.
+	descriptor      descriptor // Nil if Conn is not a TCP connection.
+	writeBlocking   func(data []byte, deadline time.Time) (int, error)
 	writeDescriptor func(fd uintptr)
 	progressTimeout time.Duration
-	pending         *bytes.Buffer // From bufferPool; nil while nothing is buffered.
-	header          [headerBytes]byte
+	// pending is from bufferPool, and nil while nothing is buffered. pendingMutex guards it, because TLS writes its alerts during a read.
+	pending      *bytes.Buffer
+	pendingMutex sync.Mutex
+	header       [headerBytes]byte
 	// unwritten holds the parts that writeDescriptor sends, and afterwards their remainders.
 	unwritten [2][]byte
 	// flushedBytes counts the bytes that flushPending has passed to the kernel.
@@ -56,6 +63,7 @@ type socket struct {
 func (t *Transport) newSocket(conn net.Conn) *socket {
 	s := &socket{Conn: conn, source: conn}
 	s.stream, s.writeDescriptor = s, s.writeParts
+	s.writeBlocking = func(data []byte, deadline time.Time) (int, error) { return writeWithDeadline(conn, data, deadline) }
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		s.descriptor, _ = tcp.SyscallConn()
 	}
@@ -85,7 +93,7 @@ func (s *socket) configureOptions(kind connectionKind, isDialer, isRemote bool) 
 		Count: int((bulkProgressTimeout - keepAliveIdleTime) / time.Second),
 	}
 	userTimeout := s.progressTimeout
-	if !isDialer && kind != kindStream {
+	if !isDialer && kind != kindStream && !s.isDuplex {
 		userTimeout = 0
 	}
 	if tcp, ok := s.Conn.(*net.TCPConn); ok {
@@ -123,10 +131,21 @@ func (s *socket) closeUnlessAcknowledged(timeout time.Duration) {
 func (s *socket) Read(buffer []byte) (int, error) { return s.source.Read(buffer) }
 
 func (s *socket) Write(data []byte) (int, error) {
+	s.pendingMutex.Lock()
 	if s.pending != nil {
+		defer s.pendingMutex.Unlock()
 		return s.pending.Write(data)
 	}
+	s.pendingMutex.Unlock()
 	return s.Conn.Write(data)
+}
+
+// swapPending replaces pending, and returns the previous buffer.
+func (s *socket) swapPending(buffer *bytes.Buffer) (previous *bytes.Buffer) {
+	s.pendingMutex.Lock()
+	defer s.pendingMutex.Unlock()
+	previous, s.pending = s.pending, buffer
+	return previous
 }
 
 func (s *socket) Close() error {
@@ -154,7 +173,7 @@ func (s *socket) appendFrame(f frame) error {
 
 func (s *socket) appendData(data []byte) error {
 	if s.pending == nil {
-		s.pending = bufferPool.Get().(*bytes.Buffer)
+		s.swapPending(bufferPool.Get().(*bytes.Buffer))
 	}
 	_, err := s.stream.Write(data)
 	return err
@@ -164,12 +183,14 @@ func (s *socket) appendData(data []byte) error {
 // everything. It buffers the rest for flushPending. Nothing may be buffered before, and the
 // payload must not exceed maxBatchBytes.
 func (s *socket) tryWriteFrame(f frame) bool {
-	if s.stream != net.Conn(s) { // Encrypted.
+	var encrypted *bytes.Buffer
+	if s.stream != net.Conn(s) {
 		if s.appendFrame(f) != nil {
 			s.close()
 			return false
 		}
-		s.unwritten[0] = s.pending.Bytes()
+		encrypted = s.swapPending(nil)
+		s.unwritten[0] = encrypted.Bytes()
 	} else {
 		s.stampHeader(&f)
 		s.unwritten = [2][]byte{s.header[:], f.payload}
@@ -181,10 +202,11 @@ func (s *socket) tryWriteFrame(f frame) bool {
 	s.unwritten = [2][]byte{}
 	isWritten := len(first)+len(second) == 0
 	switch {
-	case s.pending != nil && isWritten:
-		s.releaseBuffer()
-	case s.pending != nil:
-		s.pending.Next(s.pending.Len() - len(first))
+	case encrypted != nil && isWritten:
+		releaseBuffer(encrypted)
+	case encrypted != nil:
+		encrypted.Next(encrypted.Len() - len(first))
+		s.swapPending(encrypted)
 	case !isWritten:
 		_, _ = s.appendData(first), s.appendData(second) // A buffer accepts everything.
 	}
@@ -206,20 +228,29 @@ func (s *socket) stampHeader(f *frame) {
 
 // flushPending blocks until the kernel has accepted the buffered data.
 func (s *socket) flushPending() error {
-	if s.pending == nil {
+	buffer := s.swapPending(nil)
+	if buffer == nil {
 		return nil
 	}
-	defer s.releaseBuffer()
-	if err := s.SetWriteDeadline(time.Now().Add(2 * s.progressTimeout)); err != nil {
-		return err
-	}
-	byteCount, err := s.Conn.Write(s.pending.Bytes())
+	defer releaseBuffer(buffer)
+	byteCount, err := s.writeBlocking(buffer.Bytes(), time.Now().Add(2*s.progressTimeout))
 	s.flushedBytes.Add(int64(byteCount))
 	return err
 }
 
-func (s *socket) releaseBuffer() {
-	s.pending.Reset()
-	bufferPool.Put(s.pending)
-	s.pending = nil
+type deadlineWriter interface {
+	io.Writer
+	SetWriteDeadline(time.Time) error
+}
+
+func writeWithDeadline(writer deadlineWriter, data []byte, deadline time.Time) (int, error) {
+	if err := writer.SetWriteDeadline(deadline); err != nil {
+		return 0, err
+	}
+	return writer.Write(data)
+}
+
+func releaseBuffer(buffer *bytes.Buffer) {
+	buffer.Reset()
+	bufferPool.Put(buffer)
 }

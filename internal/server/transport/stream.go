@@ -15,7 +15,7 @@ func (t *Transport) OpenStream(ctx context.Context, to topology.NodeID) (net.Con
 	if err := t.validateNode(to); err != nil {
 		return nil, err
 	}
-	socket, err := t.dialPeer(ctx, t.listPeers()[to], kindStream)
+	socket, err := t.dialPeer(ctx, t.listPeers()[to], hello{kind: kindStream})
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,7 @@
 //
 // Delivery is best effort: a frame may be lost, reordered or duplicated, but is
 // never altered. Connections are dialed on the first Send and carry frames in one
-// direction. A node that observes packet loss asks its peers in other regions to
+// direction, except for one between each pair of neighbors; see duplex.go. A node that observes packet loss asks its peers in other regions to
 // send each frame on several connections; see rotation and lossDetector.
 package transport
 
@@ -206,7 +206,7 @@ func (t *Transport) ProbeAddress(ctx context.Context, to topology.NodeID, addres
 }
 
 func (t *Transport) probePeer(ctx context.Context, peer *peer) error {
-	socket, err := t.dialPeer(ctx, peer, kindProbe)
+	socket, err := t.dialPeer(ctx, peer, hello{kind: kindProbe})
 	if err == nil {
 		socket.close()
 	}
