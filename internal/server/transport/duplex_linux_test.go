@@ -2,13 +2,18 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"io"
+	"math/rand/v2"
 	"net"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/forestamp/forestamp/internal/server/hrtimer"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -130,4 +135,62 @@ func TestNoFrameIsSentToADialerThatDoesNotRead(t *testing.T) {
 	received, err := io.ReadAll(conn)
 	require.NoError(t, err)
 	require.Empty(t, received)
+}
+
+// BenchmarkRegion has 22 nodes of one region exchange frames of 1 to 7 KB with TLS, at the pace of a busy server.
+// One iteration is one second.
+func BenchmarkRegion(b *testing.B) {
+	const nodeCount, ticksPerFrame = 22, 6
+	cluster := newTestCluster(b, 1, nodeCount)
+	cluster.addCredentials()
+	for index := range cluster.configs {
+		cluster.configs[index].HandleFrame = func(topology.NodeID, []byte) {}
+	}
+	transports, data := cluster.startNodes(), newIncompressibleData(7000)
+	ctx, stop := context.WithCancel(b.Context())
+	var nodes sync.WaitGroup
+	for from, transport := range transports {
+		alarm, err := hrtimer.NewAlarm()
+		require.NoError(b, err)
+		context.AfterFunc(ctx, alarm.Close)
+		transport.SetManualPolling(true)
+		alarm.Reset(0)
+		nodes.Go(func() {
+			for tick := 0; alarm.Wait(); tick++ {
+				alarm.Reset(time.Millisecond)
+				transport.Poll()
+				for to := tick % ticksPerFrame; to < nodeCount; to += ticksPerFrame {
+					if to != from {
+						transport.Send(topology.NodeID(to), data[:1000+rand.IntN(6000)], false)
+					}
+				}
+			}
+		})
+	}
+	count := func() (frameCount, packetCount float64) {
+		for _, transport := range transports {
+			frameCount += float64(transport.GetStats().SentFrames)
+			transport.poller.mutex.Lock()
+			for fd, polled := range transport.poller.sockets {
+				info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+				require.NoError(b, err)
+				if packetCount += float64(info.Segs_out); !polled.receiver.socket.isDuplex { // No poller has its other end.
+					packetCount += float64(info.Segs_in)
+				}
+			}
+			transport.poller.mutex.Unlock()
+		}
+		return frameCount, packetCount
+	}
+	time.Sleep(3 * time.Second)
+	initialCPU := getCPUTime(b)
+	initialFrameCount, initialPacketCount := count()
+	for b.Loop() {
+		time.Sleep(time.Second)
+	}
+	frameCount, packetCount := count()
+	b.ReportMetric((packetCount-initialPacketCount)/(frameCount-initialFrameCount), "packets/frame")
+	b.ReportMetric(float64((getCPUTime(b)-initialCPU).Microseconds())/(frameCount-initialFrameCount), "cpu-µs/frame")
+	stop()
+	nodes.Wait()
 }
