@@ -38,6 +38,7 @@ type cluster struct {
 	// observeEnvelope, if set, is called for every output of a role.
 	observeEnvelope func(p *process, output *protocol.Envelope)
 
+	skipsChecks    bool // See stopChecks.
 	clientsStopped bool // No further call is sent.
 	holdsSnapshots bool // No copy of a snapshot ends.
 	// deletableSlots holds, by group, the highest slot whose records a node has been permitted to delete although the group may have needed them.
@@ -116,6 +117,15 @@ func newCluster(s *scheduler, runProfile profile, options Options) *cluster {
 	return c
 }
 
+// stopChecks saves the time and memory of the history and the ledgers, for a run that only measures. Every
+// write of a store then survives a crash. The run must end without checkRecovery.
+func (c *cluster) stopChecks() {
+	c.skipsChecks = true
+	for _, h := range c.hosts {
+		h.disk.durable = h.disk.visible
+	}
+}
+
 // correctClock gives the clock of h an ordinary error and drift.
 func (c *cluster) correctClock(h *host) {
 	h.clock.setDrift(c.now, (c.Float64()-0.5)*400e-6)
@@ -164,7 +174,7 @@ func (c *cluster) replaceNode(h *host, previous node.Status) {
 	c.logf("node %d has the settings %+v", h.id, settings)
 	h.recordDurableState(h.disk)
 	h.process = &process{
-		cluster: c, id: h.id, node: started, disk: h.disk, clock: h.clock, view: &protocol.View{Layout: parameters.Layout, ClockOffset: now.Wall - now.Monotonic},
+		cluster: c, id: h.id, node: &simulatedNode{Node: started}, disk: h.disk, clock: h.clock, view: &protocol.View{Layout: parameters.Layout, ClockOffset: now.Wall - now.Monotonic},
 		queueBytes: settings.QueueBytes, processor: processor{attemptCost: c.profile.AttemptCost, layout: c.layout, group: c.layout.GetGroup(h.id)},
 	}
 	h.process.startRoles()

@@ -85,8 +85,11 @@ func (d *disk) writeUpdate(update *storeUpdate) {
 // syncStore makes the first updateCount unsynced updates durable.
 func (d *disk) syncStore(updateCount int) {
 	for _, update := range d.unsynced[:updateCount] {
-		d.durable.applyUpdate(update)
+		if d.durable != d.visible {
+			d.durable.applyUpdate(update)
+		}
 	}
+	clear(d.unsynced[:updateCount])
 	d.unsynced = d.unsynced[updateCount:]
 }
 

@@ -28,6 +28,8 @@ type exchangeClient struct {
 	unknownCount             int
 	// unacknowledged holds, by group, the calls that the node has neither stamped nor answered, oldest first.
 	unacknowledged [][]*call
+	// onResult, if set, is called with the first result of each trade.
+	onResult func(*trade, *txn.Reply)
 }
 
 // trade is a request as its client sees it.
@@ -37,23 +39,30 @@ type trade struct {
 	attemptCount, outstandingCount int
 }
 
-// startExchangeClient sends rate trades per second from region, for duration.
-func (s *script) startExchangeClient(region int, rate float64, duration time.Duration, newContent func() txn.Request) *exchangeClient {
+func (s *script) newExchangeClient(region int, rate float64) *exchangeClient {
 	// The client's 2,000 retry tokens are 55 ms of a region's peak load.
 	c := &exchangeClient{script: s, retryTokens: 0.055 * rate, maxTokens: 0.055 * rate, unacknowledged: make([][]*call, s.layout.GroupCount)}
 	for group := range s.layout.GroupCount {
 		c.nodes = append(c.nodes, s.getHost(region, group))
 	}
+	return c
+}
+
+// startExchangeClient sends rate trades per second from region, for duration.
+func (s *script) startExchangeClient(region int, rate float64, duration time.Duration, newContent func() txn.Request) *exchangeClient {
+	c := s.newExchangeClient(region, rate)
 	for delay := time.Duration(0); delay < duration; delay += s.drawExponential(time.Duration(float64(time.Second) / rate)) {
 		started := &trade{arrivalTime: s.now + delay}
 		c.trades = append(c.trades, started)
-		c.scheduleAction(delay, func() {
-			h := c.chooseNode(c.IntN(len(c.nodes)))
-			started.request, c.retryTokens = s.newRequest(newContent(), h), min(c.retryTokens+clientTokensPerRequest, c.maxTokens)
-			c.sendTrade(started, h, false)
-		})
+		c.scheduleAction(delay, func() { c.startTrade(started, newContent) })
 	}
 	return c
+}
+
+func (c *exchangeClient) startTrade(started *trade, newContent func() txn.Request) {
+	h := c.chooseNode(c.IntN(len(c.nodes)))
+	started.request, c.retryTokens = c.newRequest(newContent(), h), min(c.retryTokens+clientTokensPerRequest, c.maxTokens)
+	c.sendTrade(started, h, false)
 }
 
 // scheduleAction runs action after delay, or at the end of a stall of the client.
@@ -118,6 +127,9 @@ func (c *exchangeClient) sendTrade(sent *trade, h *host, isHedge bool) {
 
 func (c *exchangeClient) handleReply(sent *trade, reply *txn.Reply) {
 	if sent.outstandingCount--; reply.Err == nil {
+		if sent.resultTime == 0 && c.onResult != nil {
+			c.onResult(sent, reply)
+		}
 		sent.resultTime = cmp.Or(sent.resultTime, c.now)
 	} else if reply.Err.Code == txn.CodeUnknown {
 		c.unknownCount++

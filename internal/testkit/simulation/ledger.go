@@ -42,7 +42,7 @@ func newLedger() *ledger {
 
 // applyUpdate applies update to the store of p and verifies it.
 func (l *ledger) applyUpdate(p *process, update *storeUpdate) {
-	if p.alteration != nil {
+	if p.alteration != nil || p.skipsChecks {
 		p.disk.writeUpdate(update)
 		return
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/catchup"
 	"github.com/forestamp/forestamp/internal/protocol/divergence"
-	"github.com/forestamp/forestamp/internal/protocol/node"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -22,7 +21,7 @@ const never = time.Duration(math.MaxInt64)
 type process struct {
 	*cluster
 	id    topology.NodeID
-	node  *node.Node
+	node  *simulatedNode
 	disk  *disk
 	clock *hostClock
 	view  *protocol.View // The latest.
@@ -31,6 +30,7 @@ type process struct {
 	queueBytes  int           // See protocol.Parameters.
 	tickTime    time.Duration // True time at which the latest batch of external inputs is due.
 	processor   processor
+	threads     *serverThreads // Nil without profile.ServerCosts.
 	pausedUntil time.Duration
 	stopped     bool
 
@@ -65,6 +65,10 @@ func (p *process) getClusterTime() time.Duration {
 }
 
 func (p *process) receiveFrame(from topology.NodeID, data []byte) {
+	if p.threads != nil {
+		p.threads.unreadFrames = append(p.threads.unreadFrames, protocol.Envelope{To: protocol.RoleNetwork, Peer: from, Size: int32(len(data)), Body: &protocol.Frame{Data: data}})
+		return
+	}
 	// A process that does not run reads its sockets, and its clock, only when it resumes.
 	readTime := p.getResumeTime(&p.runners[protocol.RoleNetwork], p.now)
 	frame := &protocol.Frame{Data: data, ReceivedAt: p.clock.getMonotonic(p.now), Delayed: readTime-p.now > stallThreshold}
@@ -89,7 +93,7 @@ func (p *process) takeCalls() protocol.Envelope {
 	calls := make(protocol.Calls, len(p.calls))
 	for i, submitted := range p.calls {
 		submitted.process = p
-		if !p.moves.isInternal(submitted.request.ID) {
+		if p.isRecorded(submitted) {
 			p.recorder.recordSubmission(submitted)
 		}
 		calls[i] = txn.Call{Token: submitted, Request: &submitted.request.Request, Hedge: submitted.hedge, IsOriginalStamped: submitted.isOriginalStamped,
@@ -97,6 +101,10 @@ func (p *process) takeCalls() protocol.Envelope {
 	}
 	p.calls = nil
 	return protocol.Envelope{To: protocol.RoleCoordinator, Peer: p.id, Body: calls}
+}
+
+func (p *process) isRecorded(sent *call) bool {
+	return !p.skipsChecks && !p.moves.isInternal(sent.request.ID)
 }
 
 // performOutput performs an envelope for protocol.RoleDriver.
@@ -160,7 +168,7 @@ func (p *process) deliverReply(reply txn.Reply) {
 		p.failf("node %d sends a reply with result %v and error %v", p.id, reply.Result, reply.Err)
 	}
 	p.openCallCount--
-	if answered.reply = &reply; !p.moves.isInternal(answered.request.ID) {
+	if answered.reply = &reply; p.isRecorded(answered) {
 		p.recorder.recordReply(answered)
 	}
 	if answered.onReply != nil {

@@ -35,6 +35,9 @@ type roleRunner struct {
 
 // startRoles gives every role its first step.
 func (p *process) startRoles() {
+	if p.profile.ServerCosts != nil {
+		p.threads = startServerThreads(p)
+	}
 	for role := range protocol.RoleDriver {
 		runner := &p.runners[role]
 		*runner = roleRunner{role: role, stepTime: never, handoverDelay: p.drawLogUniform(10*microsecond, p.profile.HandoverDelay)}
@@ -77,6 +80,12 @@ func (p *process) canStep(runner *roleRunner) bool {
 // scheduleTick ensures a step at the first tick after delay. The roles of a process share
 // its ticks, which batch frames, calls, completions and timers.
 func (p *process) scheduleTick(runner *roleRunner, delay time.Duration) {
+	if p.threads != nil { // Its ticks check the timers.
+		if delay == 0 {
+			p.scheduleHandover(runner)
+		}
+		return
+	}
 	earliest := p.now + delay
 	if runner.stepTime <= earliest+p.profile.FlushDelay {
 		return
@@ -95,7 +104,7 @@ func (p *process) scheduleTick(runner *roleRunner, delay time.Duration) {
 
 // scheduleHandover ensures a step as soon as the role can wake up.
 func (p *process) scheduleHandover(runner *roleRunner) {
-	if runner.stepTime > p.now+runner.handoverDelay {
+	if runner.stepTime > p.now+runner.handoverDelay && (p.threads == nil || hasOwnThread(runner.role)) {
 		p.scheduleStep(runner, p.now+p.drawUniform(runner.handoverDelay/2, runner.handoverDelay))
 	}
 }
@@ -118,6 +127,10 @@ func (p *process) resumeRoles() {
 
 // stepRole runs one step. Its outputs leave when its CPU time has passed.
 func (p *process) stepRole(runner *roleRunner) {
+	if p.threads != nil {
+		p.threads.startStep(runner)
+		return
+	}
 	// A server reads its sockets before it lets ordering close a slot.
 	network := &p.runners[protocol.RoleNetwork]
 	if runner.role == protocol.RoleOrdering && network.peerBytes > 0 && p.canStep(network) {
@@ -126,15 +139,10 @@ func (p *process) stepRole(runner *roleRunner) {
 		}
 	}
 	now := p.clock.getTime(p.now)
-	if runner.role == protocol.RoleCoordinator && len(p.calls) > 0 {
-		runner.inputs = append(runner.inputs, p.takeCalls())
-	}
 	if runner == network {
 		runner.inputs = appendStall(runner.inputs, now.Monotonic)
 	}
-	inputs, crashes := runner.inputs, false
-	runner.inputs, runner.spareInputs = runner.spareInputs[:0], inputs
-	runner.peerBytes, runner.isUrgent, runner.stepTime, runner.isStepping = 0, false, never, true
+	inputs, crashes := p.takeInputs(runner), false
 	for i := 0; runner == network && i < len(inputs); i++ {
 		if frame, ok := inputs[i].Body.(*protocol.Frame); ok && frame.Delayed {
 			frame.ReceivedAt = now.Monotonic
@@ -158,6 +166,20 @@ func (p *process) stepRole(runner *roleRunner) {
 	} else {
 		p.scheduleFinish(runner, p.processor.getFinishTime(p.now, cost), outputs, wakeAt)
 	}
+}
+
+func (p *process) hasUrgentInput(runner *roleRunner) bool {
+	return runner.isUrgent || runner.role == protocol.RoleCoordinator && len(p.calls) > 0
+}
+
+// takeInputs empties the mailbox of runner and starts its step.
+func (p *process) takeInputs(runner *roleRunner) []protocol.Envelope {
+	if runner.role == protocol.RoleCoordinator && len(p.calls) > 0 {
+		runner.inputs = append(runner.inputs, p.takeCalls())
+	}
+	runner.inputs, runner.spareInputs = runner.spareInputs[:0], runner.inputs
+	runner.peerBytes, runner.isUrgent, runner.stepTime, runner.isStepping = 0, false, never, true
+	return runner.spareInputs
 }
 
 // appendStall adds a protocol.Stall for the time that the first delayed frame of inputs has waited.
@@ -196,14 +218,16 @@ func (p *process) finishStep(runner *roleRunner, outputs []protocol.Envelope, wa
 			receivers[output.To] = true
 		}
 	}
-	runner.isStepping = false
+	if runner.isStepping = false; p.threads != nil && !hasOwnThread(runner.role) { // The end of the tick wakes the receivers.
+		return
+	}
 	for role, isReceiver := range receivers {
 		if receiver := &p.runners[role]; isReceiver && receiver.isUrgent {
 			p.scheduleHandover(receiver)
 		}
 	}
 	switch {
-	case runner.isUrgent || runner.role == protocol.RoleCoordinator && len(p.calls) > 0 || wakeAt <= p.clock.getMonotonic(p.now):
+	case p.hasUrgentInput(runner) || wakeAt <= p.clock.getMonotonic(p.now):
 		p.scheduleHandover(runner)
 	case wakeAt != protocol.Never:
 		p.scheduleTick(runner, p.clock.getDelayUntil(p.now, wakeAt))
@@ -212,7 +236,7 @@ func (p *process) finishStep(runner *roleRunner, outputs []protocol.Envelope, wa
 
 // observeOutput logs the messages that reach a role, and checks those that one produces.
 func (p *process) observeOutput(from protocol.Role, output *protocol.Envelope) {
-	if from != protocol.RoleNetwork && p.alteration == nil {
+	if from != protocol.RoleNetwork && p.alteration == nil && !p.skipsChecks {
 		p.messages.checkMessage(p, output.Body)
 	}
 	if p.observeEnvelope != nil {

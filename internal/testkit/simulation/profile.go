@@ -29,6 +29,8 @@ type profile struct {
 
 	HandoverDelay time.Duration // Longest time that any role takes to wake up.
 	AttemptCost   time.Duration // CPU time to execute one attempt.
+	// ServerCosts, if set, replaces AttemptCost and FlushDelay by serverThreads.
+	ServerCosts *serverCosts
 
 	// Mean latencies of the disk.
 	FsyncLatency, ReadLatency, WriteLatency, DurabilityLag, SnapshotLatency time.Duration

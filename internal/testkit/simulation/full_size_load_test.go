@@ -1,0 +1,223 @@
+package simulation
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+	"strconv"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// fullSizeScenario describes scenarios/cluster/full_size.toml on shared servers, or a variation.
+type fullSizeScenario struct {
+	GroupCount int
+	// Rate is that of all trades per second. It includes HotRate, of which PairShare are between the two hot accounts.
+	Rate, HotRate, PairShare float64
+	ReadShare                float64 // Strict reads, per request.
+	// Scale makes a run cheaper. It divides the number of accounts and all rates except that between the hot accounts,
+	// and multiplies the cost of each attempt and report, which about preserves the conflicts and the utilizations.
+	Scale float64
+	// The load lasts for RampTime, in which its rate rises from a third, and then for Duration.
+	RampTime, Duration time.Duration
+
+	LocalDelay  time.Duration // One way.
+	StolenShare float64       // The median over the servers.
+	PauseRate   float64       // Pauses of random servers per second, each for pauseDuration.
+	// CostFactors multiplies measuredCosts, by role.
+	CostFactors [protocol.RoleCount]float64
+}
+
+const pauseDuration = 300 * millisecond
+
+func newFullSizeScenario() fullSizeScenario {
+	return fullSizeScenario{
+		GroupCount: 22, Rate: 180_000, HotRate: 9000, PairShare: 0.11, ReadShare: 0.05, Scale: 4, RampTime: 500 * millisecond, Duration: 3 * time.Second,
+		LocalDelay: millisecond, StolenShare: 0.05, CostFactors: [...]float64{1, 1, 1, 1, 1},
+	}
+}
+
+func (f *fullSizeScenario) newProfile() profile {
+	world := newWorldProfile(f.GroupCount)
+	world.Settings, world.ServerCosts = defaultSettings, new(measuredCosts)
+	world.Settings.QueueBytes = 288 << 20 // That of memory_budget_mib = 2048.
+	for role, factor := range f.CostFactors {
+		for kind, cost := range measuredCosts[role] {
+			if workKind(kind) >= callWork {
+				cost = time.Duration(f.Scale * float64(cost))
+			}
+			world.ServerCosts[role][kind] = time.Duration(factor * float64(cost))
+		}
+	}
+	for region := range world.Layout.RegionCount {
+		world.Delays[region][region] = f.LocalDelay
+	}
+	return world
+}
+
+// requestClass tells the requests whose latencies a fullSizeLoad keeps apart.
+type requestClass uint8
+
+const (
+	ordinaryTrade requestClass = iota
+	hotTrade
+	strictRead
+)
+
+// requestSample is the outcome of a request.
+type requestSample struct {
+	arrivalTime time.Duration // Since the end of the ramp.
+	class       requestClass
+	ratio       float64 // In the unit of contractRatio. It is infinite without a result.
+	latency     time.Duration
+	trace       txn.Trace
+}
+
+// fullSizeLoad runs a fullSizeScenario.
+type fullSizeLoad struct {
+	*script
+	fullSizeScenario
+	startTime, endTime time.Duration // The ramp ends at startTime.
+	hotAccounts        [2]string
+	clients            []*exchangeClient
+	samples            []requestSample // By arrival.
+	pendingIndexes     map[*trade]int  // In samples.
+}
+
+// startFullSizeLoad warms the cluster up, and returns at the end of the ramp.
+func (s *script) startFullSizeLoad(scenario fullSizeScenario) *fullSizeLoad {
+	l := &fullSizeLoad{script: s, fullSizeScenario: scenario, pendingIndexes: map[*trade]int{}}
+	l.startTime = s.now + time.Second + l.RampTime
+	l.endTime = l.startTime + l.Duration
+	l.hotAccounts = [...]string{s.drawAccount(0), s.drawAccount(1)}
+	for _, h := range s.hosts {
+		stolenShare := min(l.StolenShare*math.Exp(0.75*s.NormFloat64()), 0.55)
+		for _, role := range []protocol.Role{protocol.RoleNetwork, protocol.RoleExecution, protocol.RoleEvaluator} {
+			if stolenShare > 0 {
+				l.scheduleStall(h, role, stolenShare)
+			}
+		}
+	}
+	s.startLoad(s.hosts, 100, time.Second, s.drawTrade)
+	s.runFor(time.Second)
+	for region := range s.layout.RegionCount {
+		l.startClient(region)
+	}
+	s.runFor(l.RampTime)
+	for at := time.Duration(0); l.PauseRate > 0 && at < l.Duration; at += time.Duration(float64(time.Second) / l.PauseRate) {
+		s.scheduleEvent(at, func() { drawElement(s.scheduler, s.hosts...).process.pausedUntil = s.now + pauseDuration })
+	}
+	return l
+}
+
+// scheduleStall takes stolenShare of the time from the thread of role. The stalls are lognormal.
+func (l *fullSizeLoad) scheduleStall(h *host, role protocol.Role, stolenShare float64) {
+	const medianStall, meanStall, maxStall = 4 * millisecond, 6600 * microsecond, 100 * millisecond
+	l.scheduleEvent(l.drawExponential(time.Duration(float64(meanStall)*(1-stolenShare)/stolenShare)), func() {
+		stall := min(time.Duration(float64(medianStall)*math.Exp(l.NormFloat64())), maxStall)
+		if h.process != nil {
+			h.process.threads.stallThread(role, stall)
+		}
+		if l.now < l.endTime {
+			l.scheduleEvent(stall, func() { l.scheduleStall(h, role, stolenShare) })
+		}
+	})
+}
+
+func (l *fullSizeLoad) startClient(region int) {
+	rate := l.Rate / l.Scale / (1 - l.ReadShare) / topology.MaxRegionCount
+	c := l.newExchangeClient(region, rate)
+	l.clients = append(l.clients, c)
+	farthest := slices.Max(worldRoundTrips[region][:]) * millisecond
+	c.onResult = func(answered *trade, reply *txn.Reply) {
+		sample := &l.samples[l.pendingIndexes[answered]]
+		sample.latency, sample.trace = l.now-answered.arrivalTime, reply.Trace
+		sample.ratio = float64(sample.latency) / float64(farthest)
+		delete(l.pendingIndexes, answered)
+	}
+	var sendNext func()
+	sendNext = func() {
+		started := &trade{arrivalTime: l.now}
+		content, class := l.drawRequest()
+		l.pendingIndexes[started] = len(l.samples)
+		l.samples = append(l.samples, requestSample{arrivalTime: l.now - l.startTime, class: class, ratio: math.Inf(1)})
+		c.startTrade(started, func() txn.Request { return content })
+		rampShare := 1 - 2*float64(max(l.startTime-l.now, 0))/float64(3*max(l.RampTime, 1))
+		if delay := l.drawExponential(time.Duration(float64(time.Second) / (rate * rampShare))); l.now+delay < l.endTime {
+			l.scheduleEvent(delay, sendNext)
+		}
+	}
+	sendNext()
+}
+
+// drawZipfAccount returns one of a million accounts, with exponent 0.7.
+func (l *fullSizeLoad) drawZipfAccount() string {
+	const power, first = 0.3, 0.8123 // first is 0.5 to that power.
+	last := math.Pow(1e6/l.Scale, power)
+	return "{z" + strconv.Itoa(int(0.5+math.Pow(first+(last-first)*l.Float64(), 1/power))) + "}/balance"
+}
+
+func (l *fullSizeLoad) drawRequest() (content txn.Request, class requestClass) {
+	keys := append(make([]string, 0, 5), l.drawZipfAccount(), l.drawZipfAccount())
+	if first := l.IntN(2); l.drawBool(l.HotRate / l.Rate) {
+		if keys[0], class = l.hotAccounts[first], hotTrade; l.drawBool(l.PairShare * l.Scale) {
+			keys[1] = l.hotAccounts[1-first]
+		} else if l.drawBool(0.5) { // The first key selects the home group.
+			keys[0], keys[1] = keys[1], keys[0]
+		}
+	}
+	if keys = slices.Compact(keys); l.drawBool(l.ReadShare) {
+		for _, key := range keys {
+			content.Operations = append(content.Operations, txn.Operation{Kind: txn.Get, Key: key})
+		}
+		return content, strictRead
+	}
+	for range drawElement(l.scheduler, 0, 0, 0, 0, 1, 1, 1, 2, 2, 3) {
+		keys = append(keys, "{r"+strconv.FormatUint(l.Uint64(), 36)+"}/0")
+	}
+	return newTransfer(keys...), class
+}
+
+// waitForResults runs until every request has its result, or for clientTimeout after the load.
+func (l *fullSizeLoad) waitForResults() {
+	l.runFor(max(l.endTime-l.now, 0))
+	l.runUntil(clientTimeout, func() bool { return len(l.pendingIndexes) == 0 })
+}
+
+// countRefusals includes the errors that a retry followed.
+func (l *fullSizeLoad) countRefusals() (count int) {
+	for _, c := range l.clients {
+		count += c.refusalCount
+	}
+	return count
+}
+
+// sampleList is sorted by ratio.
+type sampleList []requestSample
+
+// selectSamples returns those of classes that arrive in [startTime, endTime), counted from the end of the ramp.
+func (l *fullSizeLoad) selectSamples(startTime, endTime time.Duration, classes ...requestClass) (selected sampleList) {
+	for _, sample := range l.samples {
+		if sample.arrivalTime >= startTime && sample.arrivalTime < endTime && slices.Contains(classes, sample.class) {
+			selected = append(selected, sample)
+		}
+	}
+	slices.SortFunc(selected, func(a, b requestSample) int { return cmp.Compare(a.ratio, b.ratio) })
+	return selected
+}
+
+func (s sampleList) getQuantile(quantile float64) float64 {
+	if len(s) == 0 {
+		return 0
+	}
+	return s[min(int(quantile*float64(len(s))), len(s)-1)].ratio
+}
+
+// countResults returns the number of samples with a result, which are the first.
+func (s sampleList) countResults() int {
+	return sort.Search(len(s), func(i int) bool { return math.IsInf(s[i].ratio, 1) })
+}
