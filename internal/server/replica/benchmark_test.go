@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"net"
@@ -8,11 +9,13 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -40,8 +43,11 @@ var (
 type executionCase struct {
 	name                   string
 	groupCount, slotLength int
+	batchLength            int // 0 for one batch per slot.
 	hotFraction            float64
 	isPaced                bool
+	// Each group sends its reports every reportTickCount ticks, or in every tick if that is 0.
+	reportTickCount int
 }
 
 // BenchmarkExecution runs the execution role with its real driver and store, and checks the final state. The
@@ -57,6 +63,10 @@ func BenchmarkExecution(b *testing.B) {
 		{name: "one_chain", groupCount: 1, slotLength: 250, hotFraction: 1},
 		{name: "paced", groupCount: 6, slotLength: 130, hotFraction: 0.05, isPaced: true},
 		{name: "capacity", groupCount: 3, slotLength: 160, hotFraction: 0.05, isPaced: true},
+		// A node of 22 groups at 180,000 and 360,000 trades/s, and the backlog of one that holds a hot account.
+		{name: "full_size", groupCount: 22, slotLength: 46, batchLength: 2, hotFraction: 0.01, isPaced: true, reportTickCount: 6},
+		{name: "twice_full_size", groupCount: 22, slotLength: 110, batchLength: 2, hotFraction: 0.03, isPaced: true, reportTickCount: 6},
+		{name: "hot_backlog", groupCount: 22, slotLength: 76, batchLength: 2, hotFraction: 0.075},
 	} {
 		b.Run(test.name, func(b *testing.B) {
 			require.Equal(b, 1, b.N, "run with -benchtime 1x")
@@ -99,7 +109,7 @@ func measureExecution(b *testing.B, test executionCase) {
 		slots = slots[:len(slots)/2]
 	}
 	for index := range slots {
-		slots[index] = w.generateSlot(b, state.GetEndedSlot(protocoltest.StartTime)+state.Slot(index), test.slotLength)
+		slots[index] = w.generateSlot(b, state.GetEndedSlot(protocoltest.StartTime)+state.Slot(index), test.slotLength, cmp.Or(test.batchLength, test.slotLength))
 	}
 	// The collector runs as often as in a server, whose heap lacks the generated slots.
 	var memory runtime.MemStats
@@ -113,6 +123,8 @@ func measureExecution(b *testing.B, test executionCase) {
 	r.pacer.isBusy.Store(true)
 	var role sync.WaitGroup
 	runner := r.runners[protocol.RoleExecution]
+	stepSeconds := 0.0
+	runner.stepSeconds = prometheus.ObserverFunc(func(seconds float64) { stepSeconds += seconds })
 	role.Go(func() { r.runRole(runner) })
 	if *profileDirectory != "" {
 		file, err := os.Create(fmt.Sprintf("%s/%s.pprof", *profileDirectory, test.name))
@@ -121,7 +133,7 @@ func measureExecution(b *testing.B, test executionCase) {
 		require.NoError(b, pprof.StartCPUProfile(file))
 	}
 	start, startCPUTime := time.Now(), getProcessCPUTime(b)
-	feedSlots(b, r, slots, test.isPaced)
+	feedSlots(b, r, slots, test)
 	attemptCount := float64(len(slots) * test.slotLength)
 	b.ReportMetric(attemptCount/time.Since(start).Seconds(), "attempts/s")
 	b.ReportMetric(float64((getProcessCPUTime(b)-startCPUTime).Microseconds())/attemptCount, "cpu-µs/attempt")
@@ -132,22 +144,28 @@ func measureExecution(b *testing.B, test executionCase) {
 	r.requestStop()
 	runner.wakeRole()
 	role.Wait()
+	b.ReportMetric(stepSeconds*1e6/attemptCount, "step-µs/attempt")
 	r.pacer.alarm.Close()
 	r.stopWorkers()
 	w.checkStore(b, d.Storage.Store)
 }
 
 // feedSlots ticks until slots are applied. The reports of the even groups precede their slot, and the others follow its delivery.
-func feedSlots(b *testing.B, r *replica, slots []tradeSlot, isPaced bool) {
+func feedSlots(b *testing.B, r *replica, slots []tradeSlot, test executionCase) {
 	const prefetchedSlotCount, postedSlotCount = 100, 50 // Ahead of the delivered slot.
 	d, runner, firstSlot := r.driver, r.runners[protocol.RoleExecution], slots[0].delivery.Slot
 	start, view := d.Clock.GetMonotonic(), protocoltest.NewContext(d.Layout, d.Self).View
 	view.ClockOffset = firstSlot.GetEndTime() - start
 	r.postInput(protocol.RoleExecution, view)
+	unsentReports, tickCount := make([][]protocol.Envelope, d.Layout.GroupCount), 0
 	postReports := func(slot *tradeSlot, parity int) {
 		for group := parity; group < len(slot.reports); group += 2 {
 			if len(slot.reports[group]) > 0 {
-				r.pushEnvelopes(runner, []protocol.Envelope{{To: runner.role, Peer: topology.NodeID(group), Body: &wire.Reports{Data: slot.reports[group]}}})
+				unsentReports[group] = append(unsentReports[group], protocol.Envelope{To: runner.role, Peer: topology.NodeID(group), Body: &wire.Reports{Data: slot.reports[group]}})
+			}
+			if test.reportTickCount == 0 {
+				r.pushEnvelopes(runner, unsentReports[group])
+				unsentReports[group] = unsentReports[group][:0]
 			}
 		}
 	}
@@ -166,7 +184,7 @@ func feedSlots(b *testing.B, r *replica, slots []tradeSlot, isPaced bool) {
 		}
 		now, deliveredCount := d.Clock.GetMonotonic(), int(max(progress.Delivered+1, firstSlot)-firstSlot)
 		dueCount := deliveredCount + postedSlotCount
-		if isPaced {
+		if test.isPaced {
 			dueCount = int((now - start) / state.SlotWidth)
 		}
 		for ; prefetchedCount < min(dueCount+prefetchedSlotCount-postedSlotCount, len(slots)); prefetchedCount++ {
@@ -179,22 +197,32 @@ func feedSlots(b *testing.B, r *replica, slots []tradeSlot, isPaced bool) {
 		for ; reportedCount < deliveredCount; reportedCount++ {
 			postReports(&slots[reportedCount], 1)
 		}
-		if runner.isDue(now) {
+		for group := 0; test.reportTickCount > 0 && group < len(unsentReports); group++ {
+			if (group+tickCount)%test.reportTickCount == 0 {
+				r.pushEnvelopes(runner, unsentReports[group])
+				unsentReports[group] = unsentReports[group][:0]
+			}
+		}
+		if tickCount++; runner.isDue(now) {
 			runner.wakeRole()
 		}
 	}
 }
 
 func prefetchSlot(b *testing.B, r *replica, slot *tradeSlot) {
-	batch, layout := slot.delivery.Batches[0].Batch, r.driver.Layout
-	keys := make([]string, 0, 6*batch.Count)
-	_, err := batch.Validate(layout, layout.GetGroup(r.driver.Self), new(txn.Program), func(program *txn.Program) {
-		for index := range program.Keys {
-			if program.IsLocal(index) {
-				keys = append(keys, program.Keys[index].Key)
+	layout := r.driver.Layout
+	var keys []string
+	var program txn.Program
+	for _, candidate := range slot.delivery.Batches {
+		keys = slices.Grow(keys, 6*candidate.Batch.Count)
+		_, err := candidate.Batch.Validate(layout, layout.GetGroup(r.driver.Self), &program, func(program *txn.Program) {
+			for index := range program.Keys {
+				if program.IsLocal(index) {
+					keys = append(keys, program.Keys[index].Key)
+				}
 			}
-		}
-	})
-	require.NoError(b, err)
+		})
+		require.NoError(b, err)
+	}
 	r.startWork(&protocol.Envelope{Body: &protocol.Prefetch{Keys: keys}})
 }

@@ -119,14 +119,21 @@ func (w *tradeWorkload) drawTrade() (trade workload.Trade) {
 	}
 }
 
-// generateSlot returns a slot with one batch.
-func (w *tradeWorkload) generateSlot(b *testing.B, slot state.Slot, attemptCount int) tradeSlot {
+// generateSlot returns a slot whose batches have up to batchLength attempts each.
+func (w *tradeWorkload) generateSlot(b *testing.B, slot state.Slot, attemptCount, batchLength int) tradeSlot {
 	layout := w.dataset.GetLayout()
-	batch := &wire.Batch{Ref: wire.Ref{Slot: slot, ID: wire.NewAttemptID(0, wire.MaxBatchLength)}, ResultRegions: 1, Count: attemptCount}
-	generated := tradeSlot{&protocol.Delivery{Slot: slot, Next: slot + 1, Batches: []protocol.Candidate{{Batch: batch}}}, make([][]byte, layout.GroupCount)}
+	generated := tradeSlot{&protocol.Delivery{Slot: slot, Next: slot + 1}, make([][]byte, layout.GroupCount)}
+	var batch *wire.Batch
 	var request txn.Request
 	var body []byte
-	for index := range attemptCount {
+	for attemptIndex := range attemptCount {
+		index := attemptIndex % batchLength
+		if index == 0 {
+			coordinator := topology.NodeID(attemptIndex * layout.GroupCount / attemptCount)
+			id := wire.NewAttemptID(coordinator, wire.MaxBatchLength) + wire.AttemptID(wire.MaxBatchLength*len(generated.delivery.Batches))
+			batch = &wire.Batch{Ref: wire.Ref{Slot: slot, ID: id}, ResultRegions: 1, Count: min(batchLength, attemptCount-attemptIndex)}
+			generated.delivery.Batches = append(generated.delivery.Batches, protocol.Candidate{Batch: batch})
+		}
 		trade := w.drawTrade()
 		request.ID = txn.NewRequestID(time.Unix(0, int64(slot.GetEndTime())), w.random.Uint64(), w.random.Uint64())
 		w.dataset.BuildTrade(&trade, &request)
