@@ -39,6 +39,8 @@ var (
 	profileDirectory   = flag.String("profile-directory", "", "`directory` for a CPU profile of each case of BenchmarkExecution")
 )
 
+const stallSlotInterval, stalledSlotCount = 250, 150
+
 // executionCase is a load of one replica. Unless isPaced, all slots are a backlog.
 type executionCase struct {
 	name                   string
@@ -48,6 +50,8 @@ type executionCase struct {
 	isPaced                bool
 	// Each group sends its reports every reportTickCount ticks, or in every tick if that is 0.
 	reportTickCount int
+	// hasStalls delays the reports of one slot in stallSlotInterval by stalledSlotCount slots.
+	hasStalls bool
 }
 
 // BenchmarkExecution runs the execution role with its real driver and store, and checks the final state. The
@@ -63,9 +67,10 @@ func BenchmarkExecution(b *testing.B) {
 		{name: "one_chain", groupCount: 1, slotLength: 250, hotFraction: 1},
 		{name: "paced", groupCount: 6, slotLength: 130, hotFraction: 0.05, isPaced: true},
 		{name: "capacity", groupCount: 3, slotLength: 160, hotFraction: 0.05, isPaced: true},
-		// A node of 22 groups at 180,000 and 360,000 trades/s, and the backlog of one that holds a hot account.
+		// A node of 22 groups at 180,000 and 360,000 trades/s, and one with a hot account of about 15,000 trades/s.
 		{name: "full_size", groupCount: 22, slotLength: 46, batchLength: 2, hotFraction: 0.01, isPaced: true, reportTickCount: 6},
 		{name: "twice_full_size", groupCount: 22, slotLength: 110, batchLength: 2, hotFraction: 0.03, isPaced: true, reportTickCount: 6},
+		{name: "stalled_chain", groupCount: 22, slotLength: 76, batchLength: 2, hotFraction: 0.075, isPaced: true, reportTickCount: 6, hasStalls: true},
 		{name: "hot_backlog", groupCount: 22, slotLength: 76, batchLength: 2, hotFraction: 0.075},
 	} {
 		b.Run(test.name, func(b *testing.B) {
@@ -123,8 +128,10 @@ func measureExecution(b *testing.B, test executionCase) {
 	r.pacer.isBusy.Store(true)
 	var role sync.WaitGroup
 	runner := r.runners[protocol.RoleExecution]
-	stepSeconds := 0.0
-	runner.stepSeconds = prometheus.ObserverFunc(func(seconds float64) { stepSeconds += seconds })
+	totalSeconds, stepSeconds := 0.0, make([]float64, 0, 8*len(slots))
+	runner.stepSeconds = prometheus.ObserverFunc(func(seconds float64) {
+		totalSeconds, stepSeconds = totalSeconds+seconds, append(stepSeconds, seconds)
+	})
 	role.Go(func() { r.runRole(runner) })
 	if *profileDirectory != "" {
 		file, err := os.Create(fmt.Sprintf("%s/%s.pprof", *profileDirectory, test.name))
@@ -144,7 +151,10 @@ func measureExecution(b *testing.B, test executionCase) {
 	r.requestStop()
 	runner.wakeRole()
 	role.Wait()
-	b.ReportMetric(stepSeconds*1e6/attemptCount, "step-µs/attempt")
+	b.ReportMetric(totalSeconds*1e6/attemptCount, "step-µs/attempt")
+	if slices.Sort(stepSeconds); test.hasStalls { // The median of the longest steps, of which each stall causes one.
+		b.ReportMetric(1e3*stepSeconds[len(stepSeconds)-1-len(slots)/stallSlotInterval/2], "longest-step-ms")
+	}
 	r.pacer.alarm.Close()
 	r.stopWorkers()
 	w.checkStore(b, d.Storage.Store)
@@ -195,7 +205,12 @@ func feedSlots(b *testing.B, r *replica, slots []tradeSlot, test executionCase) 
 			r.pushEnvelopes(runner, []protocol.Envelope{{To: runner.role, Body: slots[postedCount].delivery}})
 		}
 		for ; reportedCount < deliveredCount; reportedCount++ {
-			postReports(&slots[reportedCount], 1)
+			if !test.hasStalls || reportedCount%stallSlotInterval != 0 || reportedCount+stalledSlotCount >= len(slots) {
+				postReports(&slots[reportedCount], 1)
+			}
+			if test.hasStalls && reportedCount%stallSlotInterval == stalledSlotCount {
+				postReports(&slots[reportedCount-stalledSlotCount], 1)
+			}
 		}
 		for group := 0; test.reportTickCount > 0 && group < len(unsentReports); group++ {
 			if (group+tickCount)%test.reportTickCount == 0 {

@@ -46,11 +46,13 @@ type tradeWorkload struct {
 	evaluation txn.Evaluation
 }
 
-// newTradeWorkload gives each group the 100,000 accounts and 300,000 items that it has in throughput.toml.
+// newTradeWorkload gives each group the 100,000 accounts and 300,000 items that it has in throughput.toml,
+// up to the million accounts of full_size.toml.
 func newTradeWorkload(b *testing.B, layout topology.Layout, hotFraction float64) *tradeWorkload {
 	description, err := scenario.ReadFile("../../../scenarios/throughput.toml")
 	require.NoError(b, err)
-	description.Data.AccountCount, description.Data.ItemCount = 100_000*layout.GroupCount, 300_000*layout.GroupCount
+	description.Data.AccountCount = min(100_000*layout.GroupCount, 1_000_000)
+	description.Data.ItemCount = 3 * description.Data.AccountCount
 	d := workload.NewDataset(description, 1, layout, "")
 	w := &tradeWorkload{
 		dataset: d, inventory: workload.NewInventory(d, workload.Share{Count: 1}), random: rand.New(rand.NewPCG(1, 1)),
