@@ -15,6 +15,11 @@ const (
 // PrefetchObject prefetches all of object.
 func PrefetchObject[T any](object *T) { prefetchRange(unsafe.Pointer(object), unsafe.Sizeof(*object)) }
 
+// PrefetchPrefix prefetches the first byteCount bytes of object, which may be nil.
+func PrefetchPrefix[T any](object *T, byteCount uintptr) {
+	prefetchRange(unsafe.Pointer(object), byteCount)
+}
+
 // PrefetchSlice prefetches elements, up to maxSliceBytes.
 func PrefetchSlice[T any](elements []T) {
 	prefetchRange(unsafe.Pointer(unsafe.SliceData(elements)), min(uintptr(len(elements))*unsafe.Sizeof(elements[0]), maxSliceBytes))

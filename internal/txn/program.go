@@ -16,17 +16,17 @@ import (
 //
 // A decoded Program aliases its encoding, in which the steps stay.
 type Program struct {
+	// Participant is the index in Groups of the group that runs this program.
+	Participant int
+	Groups      []uint16
+	ReadOnly    bool
 	// Outside the home group and its mirror, ID may hold only the creation time, and the digests may be zero.
 	ID           RequestID
 	Digest       Digest
 	LegacyDigest uint64
-	ReadOnly     bool
-	// Participant is the index in Groups of the group that runs this program.
-	Participant int
-	Groups      []uint16
-	Keys        []ProgramKey  // Parallel to Plan.Keys, and then the keys that mirror some of those.
-	Scans       []ProgramScan // Parallel to Plan.Scans.
-	Mirroring   *Mirroring    // Nil unless a shard of the request is moving.
+	Keys         []ProgramKey  // Parallel to Plan.Keys, and then the keys that mirror some of those.
+	Scans        []ProgramScan // Parallel to Plan.Scans.
+	Mirroring    *Mirroring    // Nil unless a shard of the request is moving.
 
 	refusal       Verdict // See MarkRefused.
 	isLookup      bool

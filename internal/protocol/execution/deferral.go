@@ -121,7 +121,7 @@ func (e *Executor) collectDeferred(t *task) {
 	s := t.slot
 	if s.tasks[t.index], s.answers[t.index] = nil, (answer{}); s.unresolvedCount == 0 {
 		index := e.deferred.findIndexAfter(s.slot) - 1
-		e.deferred.slots, e.deferred.lastHit = slices.Delete(e.deferred.slots, index, index+1), nil
+		e.deferred.removeSlots(index, index+1)
 	}
 	e.writer.next.hasUnlistedMemory = true
 	e.writer.next.loadedBytes += int(t.loadedBytes)

@@ -25,7 +25,8 @@ func (e *Executor) withdrawDeliveries(floor state.Slot) {
 	for _, s := range e.slots.slots[start:end] { // These hold only early messages, which the records make needless.
 		e.accounts.earlySize -= s.earlySize
 	}
-	e.slots.slots, e.slots.lastHit, e.logFloor = slices.Delete(e.slots.slots, start, end), nil, floor
+	e.slots.removeSlots(start, end)
+	e.logFloor = floor
 }
 
 func (e *Executor) canQueueSlot() bool {

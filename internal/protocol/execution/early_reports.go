@@ -23,12 +23,9 @@ func (s *slotState) holdReport(data []byte, start, end int, route wire.ReportRou
 
 // handleEarlyReports follows the delivery of s.
 func (e *Executor) handleEarlyReports(s *slotState) {
-	var report wire.Report
 	for _, held := range s.earlyReports {
-		data := held.data[held.start:held.end]
-		e.prefetchReceivers(data)
-		for reader := wire.NewReader(data); reader.ReadReport(&report); {
-			e.handleReport(&report, held.route)
+		for report := range e.listReceivedReports(held.data[held.start:held.end]) {
+			e.handleReport(report, held.route)
 		}
 	}
 	clear(s.earlyReports)

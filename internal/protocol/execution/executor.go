@@ -83,9 +83,10 @@ type Executor struct {
 	largeResultTasks handleHeap
 
 	// Scratch.
-	builtSlots []builtSlot
-	newTasks   []*task
-	outcomes   []outcome
+	builtSlots      []builtSlot
+	newTasks        []*task
+	outcomes        []outcome
+	receivedReports []receivedReport
 
 	outbox       outbox
 	substitution substitution

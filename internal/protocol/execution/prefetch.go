@@ -1,8 +1,9 @@
 package execution
 
 import (
+	"unsafe"
+
 	"github.com/forestamp/forestamp/internal/cpucache"
-	"github.com/forestamp/forestamp/internal/format/wire"
 )
 
 // A task waits some milliseconds between its stages, which then often run on another core. Without
@@ -12,6 +13,8 @@ const (
 	// prefetchGroupLength tasks take about 64 KiB.
 	prefetchGroupLength = 32
 	prefetchLinkCount   = 64
+	// The lookups of a few reports in a slot with more attempts read too little of its lists to prefetch them whole.
+	maxPrefetchedSlotLength = 128
 )
 
 // prefetchTasks is called with each index of a pass over tasks. It prefetches a group of them at a time,
@@ -76,7 +79,7 @@ func prefetchOutputs(tasks []*task, outcomes []outcome, index int) {
 func prefetchTargets(targets []loadTarget, index int) {
 	group := getPrefetchGroup(targets, index)
 	for _, target := range group {
-		if cpucache.PrefetchObject(&target.task.waitCount); target.key != nil {
+		if cpucache.PrefetchPrefix(target.task, unsafe.Offsetof(target.task.links)); target.key != nil {
 			cpucache.PrefetchObject(&target.key.own)
 		}
 	}
@@ -135,12 +138,12 @@ func (o *overlay) prefetchPartitions(links []laneLink) {
 		default:
 			continue
 		}
-		links[i].link.task.prefetchQueueState()
+		prefetchHead(links[i].link.task)
 		links[i].prefetchKeys()
 		shared = append(shared, &links[i])
 	}
 	for _, link := range soleLinks {
-		link.task.prefetchQueueState()
+		prefetchHead(link.task)
 	}
 	for _, link := range shared {
 		for _, key := range link.listKeys() {
@@ -159,13 +162,6 @@ func (o *overlay) prefetchPartitions(links []laneLink) {
 			}
 		}
 	}
-}
-
-// prefetchQueueState prefetches the fields that a lane reads.
-func (t *task) prefetchQueueState() {
-	cpucache.PrefetchObject(&t.Ref)
-	cpucache.PrefetchObject(&t.keys)
-	cpucache.PrefetchObject(&t.program.ReadOnly)
 }
 
 // prefetchSharedKeys prefetches what releaseLinks needs for up to prefetchLinkCount links.
@@ -211,40 +207,29 @@ func (t *task) prefetchOverlay() {
 	}
 }
 
-// prefetchReportState prefetches the fields that handleReport uses.
-func (t *task) prefetchReportState() {
-	cpucache.PrefetchObject(&t.missingCount)
-	cpucache.PrefetchObject(&t.reports)
-	cpucache.PrefetchObject(&t.program.Groups)
-	cpucache.PrefetchObject(&t.stub)
-	cpucache.PrefetchObject(&t.shareState)
+// prefetchHead prefetches the fields of t, which may be nil, up to program.ReadOnly. It takes the address of none, because the
+// compiler's check of t for nil would wait for the very cache miss.
+func prefetchHead(t *task) {
+	cpucache.PrefetchPrefix(t, unsafe.Offsetof(t.program)+unsafe.Offsetof(t.program.ReadOnly)+1)
 }
 
-// prefetchReceivers prefetches what handleReport needs for the entries of a wire.Reports. Those of a
-// substitute or of the evaluator are mostly for resolved slots, or for a few tasks of each slot.
-func (e *Executor) prefetchReceivers(data []byte) {
-	var report wire.Report
-	var buffer [prefetchGroupLength]*task
-	group := buffer[:0]
-	for reader := wire.NewReader(data); reader.ReadReport(&report) && report.Slot <= e.delivered; {
-		s := e.slots.findSlot(report.Slot)
-		if s == nil || s.memory == nil || s.unresolvedCount == 0 {
-			continue
-		}
-		if index, found := s.findIndex(report.ID); found && s.tasks[index] != nil {
-			s.tasks[index].prefetchReportState()
-			if group = append(group, s.tasks[index]); len(group) == len(buffer) {
-				prefetchParticipants(group)
-				group = group[:0]
-			}
+// prefetchUnresolvedTasks is called with each index of a search of s. It prefetches the queue positions and the reports of a group of tasks at a time.
+func (s *slotState) prefetchUnresolvedTasks(start int) {
+	group := getPrefetchGroup(s.tasks, start)
+	for i, t := range group {
+		if !s.isResolved[start+i] {
+			prefetchHead(t)
 		}
 	}
-	prefetchParticipants(group)
+	for i, t := range group {
+		if t != nil && !s.isResolved[start+i] {
+			cpucache.PrefetchSlice(t.links)
+			t.prefetchParticipants()
+		}
+	}
 }
 
-func prefetchParticipants(tasks []*task) {
-	for _, t := range tasks {
-		cpucache.PrefetchSlice(t.program.Groups)
-		cpucache.PrefetchSlice(t.reports)
-	}
+func (t *task) prefetchParticipants() {
+	cpucache.PrefetchSlice(t.program.Groups)
+	cpucache.PrefetchSlice(t.reports)
 }

@@ -95,8 +95,7 @@ func (e *Executor) isServedByCoordinatorRegion(t *task) bool {
 }
 
 func (e *Executor) handleReports(from topology.NodeID, reports *wire.Reports) {
-	var report wire.Report
-	route, isUseful := reports.Route, false
+	route, usefulGroup := reports.Route, -1
 	if route == wire.RouteDerived && from != e.context.GetLocalReplica(e.context.View.EvaluatorGroup) {
 		route = wire.RoutePulled // It is from a former evaluator, so the current one lacks it.
 	}
@@ -107,10 +106,7 @@ func (e *Executor) handleReports(from topology.NodeID, reports *wire.Reports) {
 	if e.accounts.earlySize > e.context.GetQueueBytes(protocol.EarlyReportShare)/8 { // They will wait, and would keep their whole frame alive.
 		data = slices.Clone(data)
 	}
-	e.prefetchReceivers(data)
-	reader, start, end := wire.NewReader(data), 0, 0
-	for ; reader.ReadReport(&report); start = end {
-		end = len(data) - reader.GetRemainingBytes()
+	for report := range e.listReceivedReports(data) {
 		if report.Group >= e.context.Layout.GroupCount {
 			continue
 		}
@@ -118,28 +114,30 @@ func (e *Executor) handleReports(from topology.NodeID, reports *wire.Reports) {
 			*reported = max(*reported, report.Slot)
 		}
 		if report.Slot <= e.delivered {
-			isUseful = e.handleReport(&report, route) || isUseful
+			if e.handleReport(report, route) {
+				usefulGroup = report.Group
+			}
 		} else if e.accounts.hasEarlyRoom() {
-			e.holdSlot(report.Slot, len(report.Data)).holdReport(data, start, end, route)
+			e.holdSlot(report.Slot, len(report.Data)).holdReport(data, report.start, report.end, route)
 		}
 	}
-	if isUseful && reports.Route == wire.RoutePulled && report.Group < e.context.Layout.GroupCount {
-		e.puller.widenPulls(report.Group)
+	if usefulGroup >= 0 && reports.Route == wire.RoutePulled {
+		e.puller.widenPulls(usefulGroup)
 		e.sharing.detectLostChain(from)
 	}
 }
 
 // handleReport accepts another group's report for a delivered slot, and returns whether it was
 // missing. All copies of it that an evaluation uses are equal.
-func (e *Executor) handleReport(report *wire.Report, route wire.ReportRoute) bool {
-	s, index := e.findAttempt(report.Ref)
+func (e *Executor) handleReport(received *receivedReport, route wire.ReportRoute) bool {
+	report, s, index := &received.Report, received.slot, received.index
 	if s == nil {
 		if e.isRetained(report.Slot) && !slices.Equal(report.Data, txn.ExcludedReport) && report.Group != e.context.Group {
 			e.outbox.sendReport(report.Group, report.Ref, txn.ExcludedReport)
 		}
 		return false
 	}
-	t := s.tasks[index]
+	t := received.task
 	if t == nil || len(report.Data) >= largeReadBytes && !e.mayHoldLargeReport(t) {
 		return false
 	}

@@ -184,7 +184,7 @@ func (e *Executor) finishTask(t *task) {
 		e.localReads.lastWrites.allocateCells(e.context)
 		e.localReads.recordWrite(t)
 	}
-	if t.stage = stageResolved; t.hasReaders {
+	if t.stage, t.slot.isResolved[t.index] = stageResolved, true; t.hasReaders {
 		e.notifyReaders(t)
 	}
 	for i := range t.links {

@@ -3,7 +3,6 @@ package execution
 import (
 	"iter"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -38,20 +37,24 @@ type slotState struct {
 	slot      state.Slot
 	ids       []wire.AttemptID // Ascending.
 	lastIndex int              // See findIndex.
-	answers   []answer         // Parallel to ids.
-	tasks     []*task          // Parallel to ids; an element is nil once it is collected.
-	memory    *taskMemory      // Of tasks, until they are collected.
+	// isResolved is parallel to ids. It spares a search of the slot the cache miss on each resolved task.
+	isResolved                      []bool
+	tasks                           []*task // Parallel to ids; an element is nil once it is collected.
+	unresolvedCount, undecidedCount int
+	// The fields above are all that a lookup needs.
+
+	answers []answer    // Parallel to ids.
+	memory  *taskMemory // Of tasks, until they are collected.
 
 	earlyReports []earlyReports
 	earlyEvents  []any // For handleBatchEvent.
 	// The slot's shares of memoryAccounts.earlySize and memoryAccounts.answerSize, and until it is collected of memoryAccounts.resolvedSize.
 	earlySize, answerSize, resolvedSize int
 
-	unresolvedCount, undecidedCount int
-	deliveredAt                     time.Duration
-	postedAt                        time.Duration // Of its Delivery, if it had one.
-	trace                           txn.Trace
-	pulls                           []groupPull // As of nextScanAt.
+	deliveredAt time.Duration
+	postedAt    time.Duration // Of its Delivery, if it had one.
+	trace       txn.Trace
+	pulls       []groupPull // As of nextScanAt.
 	// readStartedAt is when a large read last started, which a peer may have skipped.
 	readStartedAt time.Duration
 	nextScanAt    time.Duration
@@ -60,7 +63,7 @@ type slotState struct {
 func (s *slotState) addTask(t *task, known answer) {
 	t.slot, t.index = s, int32(len(s.ids))
 	s.ids, s.answers, s.tasks = append(s.ids, t.ID), append(s.answers, known), append(s.tasks, t)
-	s.unresolvedCount++
+	s.isResolved, s.unresolvedCount = append(s.isResolved, false), s.unresolvedCount+1
 }
 
 // findIndex searches from the last result first, because the entries of a message are mostly ascending and close.
@@ -79,14 +82,15 @@ func (s *slotState) findIndex(id wire.AttemptID) (index int, found bool) {
 func (s *slotState) discardTasks(freeMemory *taskMemoryPool) {
 	freeMemory.putMemory(s.memory)
 	clear(s.tasks)
-	s.ids, s.answers, s.tasks, s.memory, s.unresolvedCount, s.undecidedCount = s.ids[:0], s.answers[:0], s.tasks[:0], nil, 0, 0
+	s.ids, s.isResolved, s.answers, s.tasks = s.ids[:0], s.isResolved[:0], s.answers[:0], s.tasks[:0]
+	s.memory, s.unresolvedCount, s.undecidedCount = nil, 0, 0
 }
 
 // listUnresolvedTasks yields the slot's unresolved tasks in order, and each stub once.
 func (s *slotState) listUnresolvedTasks() iter.Seq[*task] {
 	return func(yield func(*task) bool) {
 		for index, t := range s.tasks {
-			if t != nil && t.stage != stageResolved && int(t.index) == index && !yield(t) {
+			if s.prefetchUnresolvedTasks(index); t != nil && !s.isResolved[index] && int(t.index) == index && !yield(t) {
 				return
 			}
 		}
@@ -96,12 +100,24 @@ func (s *slotState) listUnresolvedTasks() iter.Seq[*task] {
 // slotList holds the slots that have attempts or early messages, in ascending order.
 type slotList struct {
 	slots   []*slotState
-	lastHit *slotState // Consecutive messages usually name the same slot.
-	free    []*slotState
+	numbers []state.Slot // Parallel to slots. A search would otherwise miss the cache at each step.
+	// Consecutive messages usually name the same slot.
+	lastHit    *slotState
+	lastNumber state.Slot
+	free       []*slotState
 }
 
 func (l *slotList) findIndexAfter(slot state.Slot) int {
-	return sort.Search(len(l.slots), func(i int) bool { return l.slots[i].slot > slot })
+	index, found := slices.BinarySearch(l.numbers, slot)
+	if found {
+		index++
+	}
+	return index
+}
+
+// removeSlots removes the elements [start, end).
+func (l *slotList) removeSlots(start, end int) {
+	l.slots, l.numbers, l.lastHit = slices.Delete(l.slots, start, end), slices.Delete(l.numbers, start, end), nil
 }
 
 // getRange returns the slots in (after, through].
@@ -110,12 +126,12 @@ func (l *slotList) getRange(after, through state.Slot) []*slotState {
 }
 
 func (l *slotList) findSlot(slot state.Slot) *slotState {
-	if l.lastHit == nil || l.lastHit.slot != slot {
-		index := l.findIndexAfter(slot) - 1
-		if index < 0 || l.slots[index].slot != slot {
+	if l.lastHit == nil || l.lastNumber != slot {
+		index, found := slices.BinarySearch(l.numbers, slot)
+		if !found {
 			return nil
 		}
-		l.lastHit = l.slots[index]
+		l.lastHit, l.lastNumber = l.slots[index], slot
 	}
 	return l.lastHit
 }
@@ -140,7 +156,8 @@ func (l *slotList) getOrCreate(slot state.Slot) *slotState {
 	} else {
 		s = new(slotState)
 	}
-	s.slot, l.slots = slot, slices.Insert(l.slots, l.findIndexAfter(slot), s)
+	index := l.findIndexAfter(slot)
+	s.slot, l.slots, l.numbers = slot, slices.Insert(l.slots, index, s), slices.Insert(l.numbers, index, slot)
 	return s
 }
 
@@ -151,12 +168,12 @@ func (l *slotList) discardSlots(through state.Slot) {
 	for _, s := range l.slots[:index] {
 		if len(l.free) < maxFreeSlots && max(cap(s.ids), cap(s.earlyReports)) <= maxReusedLength {
 			clear(s.answers)
-			*s = slotState{ids: s.ids[:0], answers: s.answers[:0], tasks: s.tasks[:0], earlyReports: s.earlyReports}
+			*s = slotState{ids: s.ids[:0], isResolved: s.isResolved[:0], answers: s.answers[:0], tasks: s.tasks[:0], earlyReports: s.earlyReports}
 			l.free = append(l.free, s)
 		}
 	}
 	clear(l.slots[:index])
-	l.slots, l.lastHit = l.slots[index:], nil
+	l.slots, l.numbers, l.lastHit = l.slots[index:], l.numbers[index:], nil
 }
 
 // findAttempt returns the slot and the index of a delivered or deferred attempt, or nil.

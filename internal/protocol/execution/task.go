@@ -49,23 +49,25 @@ type task struct {
 	loadCount    int32 // The loads among those.
 	missingCount int32 // Of other groups' reports.
 	size         int   // Its share of memoryAccounts.backlogSize.
-	version      uint64
-	batchNumber  uint64 // Of the write batch that has collected it.
-	reportedAt   time.Duration
 
 	// keys holds the local elements of program.Keys, then those of addDeletedKeys, and, if storesResult, the key of
 	// the stored result.
 	keys    []localKey
 	links   []queueLink  // One per distinct local partition.
 	reports []txn.Report // By participant.
+	stub    *stub        // Set if the task only stands for unloaded ones.
 	// effects is set if a peer has supplied them, which makes evaluation unnecessary. program is
 	// empty in a task that was created from them.
 	effects *wire.RecordEntry
-	program txn.Program
-	body    []byte // The encoding of program.
-	scans   []txn.ScanResult
-	stub    *stub // Set if the task only stands for unloaded ones.
 	shareState
+	// The fields above, and the start of program, are all that a report, a lane or a search of the slot needs. See prefetchHead.
+	program txn.Program
+
+	version     uint64
+	batchNumber uint64 // Of the write batch that has collected it.
+	reportedAt  time.Duration
+	body        []byte // The encoding of program.
+	scans       []txn.ScanResult
 	throttleState
 	evictionState
 }
