@@ -31,7 +31,7 @@ func TestSerialModelDetectsWrongTimeAndRanges(t *testing.T) {
 	}
 	const violation = `rows are|result is|reports of group \d+ .* differ|attempt \{.*\}: \{ID|ahead of a deferred|replicas (differ|diverge)`
 	for _, test := range []struct{ name, file, old, new string }{
-		{"the evaluator lacks the position", "../evaluator/evaluator.go", "t.program.SetPosition(t.dependency.GetPosition())", ""},
+		{"the evaluator lacks the position", "../evaluator/task.go", "v.program.SetPosition(wire.Ref{Slot: s.number, ID: t.id}.GetPosition())", ""},
 		{"a scan takes unapplied writes past its end", "scan.go", `(s.Before == "" || key < s.Before) && `, ""},
 		{"a count has the default limit", "scan.go", "if !ranged.IsCount {", "if true {"},
 	} {
