@@ -28,6 +28,8 @@ type exchangeClient struct {
 	unknownCount             int
 	// unacknowledged holds, by group, the calls that the node has neither stamped nor answered, oldest first.
 	unacknowledged [][]*call
+	// allowedWait is the part of the age of a call that is no lag.
+	allowedWait time.Duration
 	// onResult, if set, is called with the first result of each trade.
 	onResult func(*trade, *txn.Reply)
 }
@@ -54,13 +56,13 @@ func (s *script) startExchangeClient(region int, rate float64, duration time.Dur
 	for delay := time.Duration(0); delay < duration; delay += s.drawExponential(time.Duration(float64(time.Second) / rate)) {
 		started := &trade{arrivalTime: s.now + delay}
 		c.trades = append(c.trades, started)
-		c.scheduleAction(delay, func() { c.startTrade(started, newContent) })
+		c.scheduleAction(delay, func() { c.startTrade(started, c.IntN(len(c.nodes)), newContent) })
 	}
 	return c
 }
 
-func (c *exchangeClient) startTrade(started *trade, newContent func() txn.Request) {
-	h := c.chooseNode(c.IntN(len(c.nodes)))
+func (c *exchangeClient) startTrade(started *trade, firstIndex int, newContent func() txn.Request) {
+	h := c.chooseNode(firstIndex)
 	started.request, c.retryTokens = c.newRequest(newContent(), h), min(c.retryTokens+clientTokensPerRequest, c.maxTokens)
 	c.sendTrade(started, h, false)
 }
@@ -85,7 +87,7 @@ func (c *exchangeClient) getLag(h *host) time.Duration {
 	if len(*calls) == 0 {
 		return 0
 	}
-	return c.now - (*calls)[0].sendTime
+	return max(c.now-(*calls)[0].sendTime-c.allowedWait, 0)
 }
 
 // chooseNode returns the first node from firstIndex that does not lag, or else that one.

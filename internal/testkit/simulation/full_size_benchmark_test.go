@@ -110,7 +110,8 @@ func (l *fullSizeLoad) printIntervals() {
 			mean, highest := last.getUtilization(&previous, role)
 			fmt.Printf(" %v %.2f/%.2f", role, mean, highest)
 		}
-		fmt.Print("\n    per second:")
+		slowHosts := slices.DeleteFunc(slices.Clone(l.hosts), func(h *host) bool { return !isSlow(h) })
+		fmt.Printf("\n    %d nodes are slow; per second:", len(slowHosts))
 		for _, name := range []string{"attempts_shared", "reshares", "evaluator_changes", "nodes_found_slow", "report_pulls", "calls_refused_overloaded"} {
 			fmt.Printf(" %s=%.0f", name, last.getRate(&previous, name))
 		}

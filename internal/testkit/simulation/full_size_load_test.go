@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -37,20 +38,25 @@ const pauseDuration = 300 * millisecond
 func newFullSizeScenario() fullSizeScenario {
 	return fullSizeScenario{
 		GroupCount: 22, Rate: 180_000, HotRate: 9000, PairShare: 0.11, ReadShare: 0.05, Scale: 4, RampTime: 500 * millisecond, Duration: 3 * time.Second,
-		LocalDelay: millisecond, StolenShare: 0.05, CostFactors: [...]float64{1, 1, 1, 1, 1},
+		LocalDelay: 1100 * microsecond, StolenShare: 0.055, CostFactors: [...]float64{1, 1, 1, 1, 1},
 	}
 }
 
 func (f *fullSizeScenario) newProfile() profile {
 	world := newWorldProfile(f.GroupCount)
 	world.Settings, world.ServerCosts = defaultSettings, new(measuredCosts)
+	world.HandoverDelay = 100 * microsecond
 	world.Settings.QueueBytes = 288 << 20 // That of memory_budget_mib = 2048.
+	tuning := &world.Settings.Tuning
+	for _, count := range []*int{&world.Settings.QueueBytes, &tuning.Coordinator.BaseWindow, &tuning.Execution.StepAttempts, &tuning.Execution.ForkAttempts} {
+		*count = int(float64(*count) / f.Scale)
+	}
 	for role, factor := range f.CostFactors {
 		for kind, cost := range measuredCosts[role] {
-			if workKind(kind) >= callWork {
-				cost = time.Duration(f.Scale * float64(cost))
+			if workKind(kind) >= kilobyteWork {
+				cost = scaleDuration(cost, f.Scale)
 			}
-			world.ServerCosts[role][kind] = time.Duration(factor * float64(cost))
+			world.ServerCosts[role][kind] = scaleDuration(cost, factor)
 		}
 	}
 	for region := range world.Layout.RegionCount {
@@ -95,12 +101,7 @@ func (s *script) startFullSizeLoad(scenario fullSizeScenario) *fullSizeLoad {
 	l.endTime = l.startTime + l.Duration
 	l.hotAccounts = [...]string{s.drawAccount(0), s.drawAccount(1)}
 	for _, h := range s.hosts {
-		stolenShare := min(l.StolenShare*math.Exp(0.75*s.NormFloat64()), 0.55)
-		for _, role := range []protocol.Role{protocol.RoleNetwork, protocol.RoleExecution, protocol.RoleEvaluator} {
-			if stolenShare > 0 {
-				l.scheduleStall(h, role, stolenShare)
-			}
-		}
+		s.shareMachine(h, l.StolenShare, l.endTime+clientTimeout)
 	}
 	s.startLoad(s.hosts, 100, time.Second, s.drawTrade)
 	s.runFor(time.Second)
@@ -114,24 +115,10 @@ func (s *script) startFullSizeLoad(scenario fullSizeScenario) *fullSizeLoad {
 	return l
 }
 
-// scheduleStall takes stolenShare of the time from the thread of role. The stalls are lognormal.
-func (l *fullSizeLoad) scheduleStall(h *host, role protocol.Role, stolenShare float64) {
-	const medianStall, meanStall, maxStall = 4 * millisecond, 6600 * microsecond, 100 * millisecond
-	l.scheduleEvent(l.drawExponential(time.Duration(float64(meanStall)*(1-stolenShare)/stolenShare)), func() {
-		stall := min(time.Duration(float64(medianStall)*math.Exp(l.NormFloat64())), maxStall)
-		if h.process != nil {
-			h.process.threads.stallThread(role, stall)
-		}
-		if l.now < l.endTime {
-			l.scheduleEvent(stall, func() { l.scheduleStall(h, role, stolenShare) })
-		}
-	})
-}
-
 func (l *fullSizeLoad) startClient(region int) {
 	rate := l.Rate / l.Scale / (1 - l.ReadShare) / topology.MaxRegionCount
 	c := l.newExchangeClient(region, rate)
-	l.clients = append(l.clients, c)
+	l.clients, c.allowedWait = append(l.clients, c), 4*l.LocalDelay+4*millisecond // Twice the usual time until a stamp.
 	farthest := slices.Max(worldRoundTrips[region][:]) * millisecond
 	c.onResult = func(answered *trade, reply *txn.Reply) {
 		sample := &l.samples[l.pendingIndexes[answered]]
@@ -145,13 +132,28 @@ func (l *fullSizeLoad) startClient(region int) {
 		content, class := l.drawRequest()
 		l.pendingIndexes[started] = len(l.samples)
 		l.samples = append(l.samples, requestSample{arrivalTime: l.now - l.startTime, class: class, ratio: math.Inf(1)})
-		c.startTrade(started, func() txn.Request { return content })
+		c.startTrade(started, l.drawNodeIndex(c), func() txn.Request { return content })
 		rampShare := 1 - 2*float64(max(l.startTime-l.now, 0))/float64(3*max(l.RampTime, 1))
 		if delay := l.drawExponential(time.Duration(float64(time.Second) / (rate * rampShare))); l.now+delay < l.endTime {
 			l.scheduleEvent(delay, sendNext)
 		}
 	}
 	sendNext()
+}
+
+// drawNodeIndex seldom selects a slow node, whose mean delays package client would find too long.
+func (l *fullSizeLoad) drawNodeIndex(c *exchangeClient) int {
+	const slowNodeWeight = 0.15
+	for {
+		if index := l.IntN(len(c.nodes)); !isSlow(c.nodes[index]) || l.drawBool(slowNodeWeight) {
+			return index
+		}
+	}
+}
+
+// isSlow reports whether h is down, or not healthy in its own view.
+func isSlow(h *host) bool {
+	return h.process == nil || len(h.process.view.Health) == 0 || h.process.view.Health[h.id] != wire.Healthy
 }
 
 // drawZipfAccount returns one of a million accounts, with exponent 0.7.

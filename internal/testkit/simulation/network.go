@@ -110,7 +110,10 @@ func (n *network) sendFrame(sender *process, to topology.NodeID, data []byte, is
 
 func (n *network) scheduleDelivery(sender *process, to topology.NodeID, data []byte, delay time.Duration, longDelayProbability float64) {
 	c := n.cluster
-	if delay = n.addJitter(delay); c.drawBool(longDelayProbability) {
+	if delay = n.addJitter(delay); sender.threads != nil {
+		delay = sender.threads.tunnel.getFrameDelay(c.now, to, delay)
+	}
+	if c.drawBool(longDelayProbability) {
 		delay += c.drawLogUniform(10*time.Millisecond, maxFrameDelay)
 	}
 	c.scheduleEvent(delay, func() {

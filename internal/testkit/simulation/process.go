@@ -66,7 +66,7 @@ func (p *process) getClusterTime() time.Duration {
 
 func (p *process) receiveFrame(from topology.NodeID, data []byte) {
 	if p.threads != nil {
-		p.threads.unreadFrames = append(p.threads.unreadFrames, protocol.Envelope{To: protocol.RoleNetwork, Peer: from, Size: int32(len(data)), Body: &protocol.Frame{Data: data}})
+		p.threads.receiveFrame(from, data)
 		return
 	}
 	// A process that does not run reads its sockets, and its clock, only when it resumes.
@@ -83,7 +83,10 @@ func (p *process) postInput(role protocol.Role, body any) {
 }
 
 func (p *process) submitCall(submitted *call) {
-	p.openCallCount++
+	if p.openCallCount++; p.threads != nil {
+		p.threads.submitCall(submitted)
+		return
+	}
 	p.calls = append(p.calls, submitted)
 	p.scheduleTick(&p.runners[protocol.RoleCoordinator], 0)
 }
@@ -115,11 +118,10 @@ func (p *process) performOutput(output *protocol.Envelope) {
 	case *protocol.View:
 		p.setView(body)
 	case *protocol.Answers:
-		for _, stamp := range body.Stamps {
-			p.getOpenCall(stamp.Token).dueTime = p.now + stamp.ResultDueIn
-		}
-		for _, reply := range body.Replies {
-			p.deliverReply(reply)
+		if p.threads != nil {
+			p.threads.sendAnswers(body)
+		} else {
+			p.deliverAnswers(body)
 		}
 	case *protocol.Prefetch: // The simulated store has no cache.
 	case *state.LogWrite:
@@ -160,6 +162,15 @@ func (p *process) getOpenCall(token any) *call {
 		p.failf("node %d answers with a token that is not that of an open call: %+v", p.id, token)
 	}
 	return open
+}
+
+func (p *process) deliverAnswers(answers *protocol.Answers) {
+	for _, stamp := range answers.Stamps {
+		p.getOpenCall(stamp.Token).dueTime = p.now + stamp.ResultDueIn
+	}
+	for _, reply := range answers.Replies {
+		p.deliverReply(reply)
+	}
 }
 
 func (p *process) deliverReply(reply txn.Reply) {

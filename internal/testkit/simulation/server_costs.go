@@ -16,6 +16,7 @@ const (
 	messageWork                     // An input or output other than a frame.
 	receivedFrameWork               // It includes the transport's system call and decryption.
 	sentFrameWork                   // Likewise.
+	kilobyteWork                    // Of the frames in both directions.
 	callWork                        // A call or a read request.
 	attemptWork                     // An attempt of a batch or, in execution, of a slot that the step queues.
 	effectWork                      // An attempt whose effects come from a peer's record.
@@ -28,7 +29,7 @@ const (
 )
 
 func (k workKind) String() string {
-	return [...]string{"steps", "messages", "frames_in", "frames_out", "calls", "attempts", "effects", "pulls", "reports_in", "reports_out", "shared_in", "shared_out"}[k]
+	return [...]string{"steps", "messages", "frames_in", "frames_out", "kilobytes", "calls", "attempts", "effects", "pulls", "reports_in", "reports_out", "shared_in", "shared_out"}[k]
 }
 
 type workCounts [workKindCount]int
@@ -38,17 +39,20 @@ type serverCosts [protocol.RoleCount][workKindCount]time.Duration
 
 const nanosecond = time.Nanosecond
 
-// measuredCosts are those of a 4-core virtual machine in a cluster of 22 groups. See journal/simulator-calibration.md.
+// measuredCosts are those of a 4-core virtual machine in a cluster of 22 groups. They include the time for which
+// the machine's other threads preempt a step. See journal/simulator-calibration.md.
 var measuredCosts = serverCosts{
-	protocol.RoleNetwork:     {stepWork: 15 * microsecond, messageWork: 500 * nanosecond, receivedFrameWork: 12 * microsecond, sentFrameWork: 18 * microsecond},
-	protocol.RoleCoordinator: {stepWork: 15 * microsecond, messageWork: 500 * nanosecond, callWork: 6 * microsecond, receivedReportWork: microsecond},
-	protocol.RoleOrdering:    {stepWork: 20 * microsecond, messageWork: 700 * nanosecond, attemptWork: 500 * nanosecond},
+	protocol.RoleNetwork: {
+		stepWork: 15 * microsecond, messageWork: 1800 * nanosecond, receivedFrameWork: 13 * microsecond, sentFrameWork: 14 * microsecond, kilobyteWork: 2 * microsecond,
+	},
+	protocol.RoleCoordinator: {stepWork: 15 * microsecond, messageWork: 700 * nanosecond, callWork: 7 * microsecond, receivedReportWork: microsecond},
+	protocol.RoleOrdering:    {stepWork: 20 * microsecond, messageWork: 1200 * nanosecond, attemptWork: 500 * nanosecond},
 	protocol.RoleExecution: {
-		stepWork: 30 * microsecond, messageWork: 500 * nanosecond, callWork: 5 * microsecond, attemptWork: 6 * microsecond, effectWork: 3 * microsecond,
-		pullWork: microsecond, receivedReportWork: 500 * nanosecond, sentReportWork: 200 * nanosecond, sentDependencyWork: 2 * microsecond,
+		stepWork: 35 * microsecond, messageWork: 700 * nanosecond, callWork: 6 * microsecond, attemptWork: 8 * microsecond, effectWork: 4 * microsecond,
+		pullWork: microsecond, receivedReportWork: 600 * nanosecond, sentReportWork: 200 * nanosecond, sentDependencyWork: 2500 * nanosecond,
 	},
 	protocol.RoleEvaluator: {
-		stepWork: 20 * microsecond, messageWork: 500 * nanosecond, receivedDependencyWork: 5 * microsecond, receivedReportWork: 700 * nanosecond, sentReportWork: 200 * nanosecond,
+		stepWork: 20 * microsecond, messageWork: 500 * nanosecond, receivedDependencyWork: 5500 * nanosecond, receivedReportWork: 800 * nanosecond, sentReportWork: 200 * nanosecond,
 	},
 }
 
@@ -75,20 +79,24 @@ func (c *serverCosts) getMinCost(role protocol.Role, inputs []protocol.Envelope)
 // countWork returns the work of a step. Calls for different roles may be concurrent.
 func (c *processor) countWork(e *entryCounter, role protocol.Role, inputs, outputs []protocol.Envelope) (counts workCounts) {
 	counts[stepWork] = 1
+	byteCount := 512 // It rounds the kilobytes.
 	for i := range inputs {
-		if _, isFrame := inputs[i].Body.(*protocol.Frame); isFrame {
+		if frame, isFrame := inputs[i].Body.(*protocol.Frame); isFrame {
 			counts[receivedFrameWork]++
+			byteCount += len(frame.Data)
 		} else if counts[messageWork]++; role != protocol.RoleNetwork {
 			c.countInput(e, &counts, inputs[i].Body)
 		}
 	}
 	for i := range outputs {
-		if _, isFrame := outputs[i].Body.(*protocol.Frame); isFrame {
+		if frame, isFrame := outputs[i].Body.(*protocol.Frame); isFrame {
 			counts[sentFrameWork]++
+			byteCount += len(frame.Data)
 		} else if counts[messageWork]++; role != protocol.RoleNetwork {
 			c.countOutput(e, &counts, outputs[i].Body)
 		}
 	}
+	counts[kilobyteWork] = byteCount / 1024
 	return counts
 }
 

@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/node"
+	"github.com/forestamp/forestamp/internal/topology"
 )
 
 const (
@@ -19,7 +21,8 @@ const (
 // ordering in turn. Execution and the evaluator have a thread each.
 type serverThreads struct {
 	*process
-	unreadFrames []protocol.Envelope
+	tunnel     serverTunnel
+	costFactor float64 // Multiplies profile.ServerCosts.
 	// tickDeadline is when the current or the next tick is due, and polledAt when the latest began. Both are monotonic times.
 	tickDeadline, polledAt time.Duration
 	tickPhase              int // The index in tickPhases of the next step.
@@ -58,8 +61,8 @@ var tickPhases = [...]struct {
 func hasOwnThread(role protocol.Role) bool { return role >= protocol.RoleExecution }
 
 func startServerThreads(p *process) *serverThreads {
-	t := &serverThreads{process: p, tickDeadline: p.clock.getMonotonic(p.now)}
-	t.onTickTime = t.startTick
+	t := &serverThreads{process: p, costFactor: 1, tickDeadline: p.clock.getMonotonic(p.now)}
+	t.onTickTime, t.tunnel.lastArrivalTimes = t.startTick, map[topology.NodeID]time.Duration{}
 	p.scheduleEvent(0, t.onTickTime)
 	return t
 }
@@ -90,14 +93,35 @@ func (t *serverThreads) startTick() {
 	if stall > stallThreshold {
 		t.pushInput(protocol.Envelope{To: protocol.RoleNetwork, Body: protocol.Stall(stall)})
 	}
-	for _, input := range t.unreadFrames {
+	if t.now >= t.tunnel.stalledUntil {
+		t.readSockets(stall > stallThreshold)
+	}
+	t.continueTick()
+}
+
+func (t *serverThreads) readSockets(isDelayed bool) {
+	for _, input := range t.tunnel.unreadFrames {
 		frame := input.Body.(*protocol.Frame)
-		frame.ReceivedAt, frame.Delayed = t.polledAt, stall > stallThreshold
+		frame.ReceivedAt, frame.Delayed = t.polledAt, isDelayed
 		t.pushInput(input)
 	}
-	clear(t.unreadFrames)
-	t.unreadFrames = t.unreadFrames[:0]
-	t.continueTick()
+	clear(t.tunnel.unreadFrames)
+	t.calls = append(t.calls, t.tunnel.unreadCalls...)
+	t.tunnel.unreadFrames, t.tunnel.unreadCalls = t.tunnel.unreadFrames[:0], nil
+}
+
+func (t *serverThreads) receiveFrame(from topology.NodeID, data []byte) {
+	t.tunnel.unreadFrames = append(t.tunnel.unreadFrames, protocol.Envelope{To: protocol.RoleNetwork, Peer: from, Size: int32(len(data)), Body: &protocol.Frame{Data: data}})
+}
+
+func (t *serverThreads) submitCall(submitted *call) {
+	t.scheduleEvent(t.getClientDelay(), func() { t.tunnel.unreadCalls = append(t.tunnel.unreadCalls, submitted) })
+}
+
+// sendAnswers keeps their order, because the delay to a client is constant.
+func (t *serverThreads) sendAnswers(answers *protocol.Answers) {
+	sent := protocol.Answers{Stamps: slices.Clone(answers.Stamps), Replies: slices.Clone(answers.Replies)}
+	t.scheduleEvent(t.tunnel.getSendDelay(t.now, t.getClientDelay()), func() { t.deliverAnswers(&sent) })
 }
 
 // continueTick starts the next step of the tick. After the last it wakes the other threads and schedules the next tick.
@@ -136,7 +160,8 @@ func (t *serverThreads) startStep(runner *roleRunner) {
 		wakeAt  time.Duration
 		counts  workCounts
 	}
-	minDuration := costs.getMinCost(role, inputs)
+	costFactor := t.costFactor
+	minDuration := scaleDuration(costs.getMinCost(role, inputs), costFactor)
 	if hasOwnThread(role) {
 		minDuration = max(minDuration, minThreadLatency)
 	}
@@ -148,7 +173,7 @@ func (t *serverThreads) startStep(runner *roleRunner) {
 	t.node.steps[role] = step
 	t.scheduleEvent(minDuration, func() {
 		step.waitUntilDone()
-		cost := costs.getCost(role, &result.counts)
+		cost := scaleDuration(costs.getCost(role, &result.counts), costFactor)
 		t.scheduleStepEnd(runner, t.processor.getFinishTime(startTime, cost)-t.now, func() {
 			t.roles[role].wakeAt = result.wakeAt
 			t.roles[role].usage.addStep(cost, t.now-startTime-max(minDuration-cost, 0), &result.counts)
@@ -171,6 +196,10 @@ func (t *serverThreads) scheduleStepEnd(runner *roleRunner, delay time.Duration,
 			endStep()
 		}
 	})
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
 }
 
 func (u *roleUsage) addStep(cpuTime, busyTime time.Duration, counts *workCounts) {
