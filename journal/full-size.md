@@ -74,3 +74,8 @@ Only then do votes become late. With hot accounts, in run 3, report pulls rise f
 **The evaluator is part of this feedback, but is not shown to be its only cause.** Its work exceeds one thread per region two seconds before many trades are late, and four different nodes of a region
 then evaluate within a second, against two when calm. But no node's evaluator was busy for more than 0.69 of a second until then, and in an episode evaluators take 3% of the CPU time and execution 30%.
 No run disabled sharing or substitution, so their shares of the cause are not separated.
+
+## Second set of machines
+
+The simulator needs two changes together to avoid the episodes: a cheaper evaluator, and a hand-over without a budget. It has no exact model of a saturated tunnel. So:
+does bounding the substitution of slow replicas end the feedback on real servers, and what does each rule gain by itself?
