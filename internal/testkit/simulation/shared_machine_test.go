@@ -13,6 +13,11 @@ type sharedMachine struct {
 	*script
 	host    *host
 	endTime time.Duration
+	// slowness is the factor of its processor on all costs.
+	slowness float64
+	// contention is a further factor, and cpuTime the sum over the roles at its last update.
+	contention float64
+	cpuTime    time.Duration
 	// stolenShare varies around usualShare, by second.
 	usualShare, stolenShare float64
 }
@@ -33,16 +38,35 @@ var (
 // shareMachine gives h a random speed, and stalls its threads and its tunnel until endTime. medianShare is the
 // median over all machines of the stolen CPU time.
 func (s *script) shareMachine(h *host, medianShare float64, endTime time.Duration) {
-	h.process.threads.costFactor = min(max(math.Exp(0.2*s.NormFloat64()), 0.7), 1.4)
-	if medianShare == 0 {
+	m := &sharedMachine{script: s, host: h, endTime: endTime, slowness: min(max(math.Exp(0.2*s.NormFloat64()), 0.7), 1.4)}
+	if m.updateContention(); medianShare == 0 {
 		return
 	}
-	m := &sharedMachine{script: s, host: h, endTime: endTime, usualShare: medianShare * math.Exp(s.NormFloat64())}
+	m.usualShare = medianShare * math.Exp(s.NormFloat64())
 	m.varyStolenShare(s.drawUniform(0, time.Second))
 	for _, role := range []protocol.Role{protocol.RoleNetwork, protocol.RoleExecution, protocol.RoleEvaluator} {
 		m.scheduleStall(threadStalls, func(stall time.Duration) { h.process.threads.stallThread(role, stall) })
 	}
 	m.scheduleStall(tunnelStalls, func(stall time.Duration) { h.process.threads.tunnel.stalledUntil = s.now + stall })
+}
+
+// updateContention raises all costs while the roles together use more than usualCoreCount. Their threads then
+// wait longer for the cores that the tunnel and the store leave, and their data no longer fits the caches.
+func (m *sharedMachine) updateContention() {
+	const interval, usualCoreCount, slope, maxContention = 50 * millisecond, 0.7, 0.8, 1.5
+	if p := m.host.process; p != nil {
+		previousTime := m.cpuTime
+		m.cpuTime = 0
+		for role := range p.threads.roles {
+			m.cpuTime += p.threads.roles[role].usage.cpuTime
+		}
+		coreCount := float64(m.cpuTime-previousTime) / float64(interval) / max(m.contention, 1)
+		m.contention = min(1+slope*max(coreCount-usualCoreCount, 0), maxContention)
+		p.threads.costFactor = m.slowness * m.contention
+	}
+	if m.now < m.endTime {
+		m.scheduleEvent(interval, m.updateContention)
+	}
 }
 
 // varyStolenShare draws the share for the next duration.
