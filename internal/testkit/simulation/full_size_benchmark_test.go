@@ -27,6 +27,7 @@ func init() {
 	flag.Float64Var(&s.Rate, "probe-rate", s.Rate, "trades per second, with those of the hot accounts")
 	flag.Float64Var(&s.HotRate, "probe-hot-rate", s.HotRate, "trades per second of the two hot accounts")
 	flag.Float64Var(&s.PairShare, "probe-pair-share", s.PairShare, "share of the hot trades that are between the hot accounts")
+	flag.Float64Var(&s.UnrelatedShare, "probe-unrelated-share", s.UnrelatedShare, "share of the other trades whose accounts no trade shares")
 	flag.Float64Var(&s.ReadShare, "probe-read-share", s.ReadShare, "share of the requests that are strict reads")
 	flag.Float64Var(&s.Scale, "probe-scale", s.Scale, "number of trades for which a simulated one stands; see fullSizeScenario")
 	flag.DurationVar(&s.RampTime, "probe-ramp", s.RampTime, "time in which the load rises, before the measurement")
@@ -54,7 +55,7 @@ func BenchmarkFullSize(b *testing.B) {
 			l.printIntervals()
 			l.waitForResults()
 			l.printLatencies()
-			trades := l.selectSamples(0, l.Duration, ordinaryTrade, hotTrade)
+			trades := l.selectSamples(0, l.Duration, tradeClasses...)
 			b.ReportMetric(trades.getQuantile(0.9999), "p99.99-ratio")
 			b.ReportMetric(float64(l.countRefusals()), "refusals")
 			if *probeChecks {
@@ -150,12 +151,13 @@ func (l *fullSizeLoad) printWork(first, last *clusterUsage) {
 
 func (l *fullSizeLoad) printLatencies() {
 	for start := time.Duration(0); start < l.Duration; start += time.Second {
-		l.selectSamples(start, start+time.Second, ordinaryTrade, hotTrade).printQuantiles(fmt.Sprint("trades from ", start))
+		l.selectSamples(start, start+time.Second, tradeClasses...).printQuantiles(fmt.Sprint("trades from ", start))
 	}
-	trades := l.selectSamples(0, l.Duration, ordinaryTrade, hotTrade)
+	trades := l.selectSamples(0, l.Duration, tradeClasses...)
 	trades.printQuantiles("all trades")
 	l.selectSamples(0, l.Duration, ordinaryTrade).printQuantiles("ordinary trades")
 	l.selectSamples(0, l.Duration, hotTrade).printQuantiles("hot trades")
+	l.selectSamples(0, l.Duration, unrelatedTrade).printQuantiles("unrelated trades")
 	l.selectSamples(0, l.Duration, strictRead).printQuantiles("strict reads")
 	answered := trades[:trades.countResults()]
 	answered.printMeanTrace("all trades")
@@ -168,8 +170,8 @@ func (l *fullSizeLoad) printLatencies() {
 }
 
 func (s sampleList) printQuantiles(title string) {
-	fmt.Printf("%-16s p50 %.2f  p99 %.2f  p99.99 %.2f  max %.2f  no result %d of %d\n",
-		title, s.getQuantile(0.5), s.getQuantile(0.99), s.getQuantile(0.9999), s.getQuantile(1), len(s)-s.countResults(), len(s))
+	fmt.Printf("%-16s p50 %.2f  p99 %.2f  p99.99 %.2f  max %.2f  refused %d, no result %d of %d\n",
+		title, s.getQuantile(0.5), s.getQuantile(0.99), s.getQuantile(0.9999), s.getQuantile(1), s.countRefused(), len(s)-s.countResults(), len(s))
 }
 
 func (s sampleList) printMeanTrace(title string) {

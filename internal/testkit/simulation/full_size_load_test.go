@@ -19,7 +19,9 @@ type fullSizeScenario struct {
 	GroupCount int
 	// Rate is that of all trades per second. It includes HotRate, of which PairShare are between the two hot accounts.
 	Rate, HotRate, PairShare float64
-	ReadShare                float64 // Strict reads, per request.
+	// UnrelatedShare of the other trades are between accounts that no other trade uses.
+	UnrelatedShare float64
+	ReadShare      float64 // Strict reads, per request.
 	// Scale makes a run cheaper. It divides the number of accounts and all rates except that between the hot accounts,
 	// and multiplies the cost of each attempt and report, which about preserves the conflicts and the utilizations.
 	Scale float64
@@ -71,13 +73,17 @@ type requestClass uint8
 const (
 	ordinaryTrade requestClass = iota
 	hotTrade
+	unrelatedTrade
 	strictRead
 )
+
+var tradeClasses = []requestClass{ordinaryTrade, hotTrade, unrelatedTrade}
 
 // requestSample is the outcome of a request.
 type requestSample struct {
 	arrivalTime time.Duration // Since the end of the ramp.
 	class       requestClass
+	isRetried   bool    // A call was refused or failed.
 	ratio       float64 // In the unit of contractRatio. It is infinite without a result.
 	latency     time.Duration
 	trace       txn.Trace
@@ -124,6 +130,7 @@ func (l *fullSizeLoad) startClient(region int) {
 		sample := &l.samples[l.pendingIndexes[answered]]
 		sample.latency, sample.trace = l.now-answered.arrivalTime, reply.Trace
 		sample.ratio = float64(sample.latency) / float64(farthest)
+		sample.isRetried = answered.attemptCount > 1
 		delete(l.pendingIndexes, answered)
 	}
 	var sendNext func()
@@ -163,6 +170,10 @@ func (l *fullSizeLoad) drawZipfAccount() string {
 	return "{z" + strconv.Itoa(int(0.5+math.Pow(first+(last-first)*l.Float64(), 1/power))) + "}/balance"
 }
 
+func (l *fullSizeLoad) drawUniqueKey() string {
+	return "{r" + strconv.FormatUint(l.Uint64(), 36) + "}/0"
+}
+
 func (l *fullSizeLoad) drawRequest() (content txn.Request, class requestClass) {
 	keys := append(make([]string, 0, 5), l.drawZipfAccount(), l.drawZipfAccount())
 	if first := l.IntN(2); l.drawBool(l.HotRate / l.Rate) {
@@ -171,6 +182,8 @@ func (l *fullSizeLoad) drawRequest() (content txn.Request, class requestClass) {
 		} else if l.drawBool(0.5) { // The first key selects the home group.
 			keys[0], keys[1] = keys[1], keys[0]
 		}
+	} else if l.drawBool(l.UnrelatedShare) {
+		keys[0], keys[1], class = l.drawUniqueKey(), l.drawUniqueKey(), unrelatedTrade
 	}
 	if keys = slices.Compact(keys); l.drawBool(l.ReadShare) {
 		for _, key := range keys {
@@ -179,7 +192,7 @@ func (l *fullSizeLoad) drawRequest() (content txn.Request, class requestClass) {
 		return content, strictRead
 	}
 	for range drawElement(l.scheduler, 0, 0, 0, 0, 1, 1, 1, 2, 2, 3) {
-		keys = append(keys, "{r"+strconv.FormatUint(l.Uint64(), 36)+"}/0")
+		keys = append(keys, l.drawUniqueKey()) // A receipt.
 	}
 	return newTransfer(keys...), class
 }
@@ -217,6 +230,16 @@ func (s sampleList) getQuantile(quantile float64) float64 {
 		return 0
 	}
 	return s[min(int(quantile*float64(len(s))), len(s)-1)].ratio
+}
+
+// countRefused returns the number of samples whose first call had no result.
+func (s sampleList) countRefused() (count int) {
+	for _, sample := range s {
+		if sample.isRetried || math.IsInf(sample.ratio, 1) {
+			count++
+		}
+	}
+	return count
 }
 
 // countResults returns the number of samples with a result, which are the first.
