@@ -71,6 +71,9 @@ func (q *attemptQueue) markStamped(acknowledgement apicodec.Acknowledgement, now
 	endTag := min(acknowledgement.FirstTag+acknowledgement.CallCount, q.firstTag+uint64(len(q.attempts)))
 	for tag := max(acknowledgement.FirstTag, q.firstTag); tag < endTag; tag++ {
 		stamped := &q.attempts[tag-q.firstTag]
+		if stamped.call != nil && acknowledgement.IsResultCopied {
+			stamped.call.isResultCopied = true
+		}
 		if stamped.call != nil && !stamped.isStamped {
 			q.unstampedBytes -= int(stamped.byteCount)
 			longestWait = max(longestWait, now-stamped.startedAt)

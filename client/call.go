@@ -39,6 +39,8 @@ type call struct {
 	callback    func(*Result, error)
 	submittedAt time.Duration
 	isReadOnly  bool
+	// isResultCopied is set once a node has stamped an attempt whose result its standby gets. The ID of a read is never the caller's.
+	isResultCopied bool
 	// reportsLatency is false for a client's first request, after which it may send nothing more.
 	// The node of its original attempt then measures it, unless that fails after a hedge.
 	reportsLatency bool

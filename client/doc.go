@@ -60,7 +60,7 @@
 //     once, and each other write when its result is due.
 //
 // A late result counts only while no later call has one. A hedge goes to the node's standby or to that node's standby, which receive copies
-// of its results, so an acknowledged write waits for that copy and costs the replicas nothing. The first result wins. Sustained hedges are
+// of its results, so an acknowledged write or logged read waits for that copy and costs the replicas nothing. The first result wins. Sustained hedges are
 // limited to 10% of requests. Hedging needs two nodes in the region; the client connects to a standby that Endpoints does not list, and
 // uses it only while it is in the cluster of the listed endpoints. After a listed endpoint's connection is reset, the standby gets no new
 // call until the next connection has opened or failed. Unless hedging is disabled, the client also spreads its calls over the nodes of

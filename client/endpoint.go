@@ -147,7 +147,7 @@ func (c *Client) takeUnsent(e *endpoint, batch []outgoingCall, now time.Duration
 		}
 		encoded := apicodec.Call{
 			Tag: e.unsentTag, Hedge: next.isHedge, IsOriginalStamped: next.isOriginalStamped, Request: next.call.body,
-			ReportsLatency: next.call.reportsLatency || next.isHedge,
+			AcceptsCopy: next.isHedge && next.call.isReadOnly && next.call.isResultCopied, ReportsLatency: next.call.reportsLatency || next.isHedge,
 		}
 		batch = append(batch, outgoingCall{encoded, next.call.RequestID, next.startedAt + c.options.AttemptTimeout - now})
 		byteCount += len(encoded.Request) + callOverheadBytes

@@ -15,7 +15,7 @@ const (
 )
 
 // hedgeAttempts sends calls of e, which is overdue or has lost its connection, to
-// a second node. A write that e has stamped waits until its result is due, because
+// a second node. A write or a logged read that e has stamped waits until its result is due, because
 // e may yet recover and the standby has no result before that. Any other call
 // needs a new attempt, so it cannot wait. Nor can one whose stamp is the last message
 // of e, which may have stopped before the broadcast, or any if only other regions are left.
@@ -43,7 +43,7 @@ func (c *Client) hedgeAttempts(e *endpoint, now time.Duration) {
 		if !mayBeUnsent && e.isConnected && !e.isStalled() { // The node is only suspect.
 			continue
 		}
-		hasCopy := (original.isStamped || original.isHedge) && !call.isReadOnly
+		hasCopy := (original.isStamped || original.isHedge) && (!call.isReadOnly || call.isResultCopied)
 		if hasCopy && !original.isHedge && mayWait && !mayBeUnsent && original.dueAt > now {
 			continue
 		}

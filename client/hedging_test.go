@@ -60,6 +60,28 @@ func TestStampedWriteIsHedgedWhenDueAndAReadAtOnce(t *testing.T) {
 	require.Equal(t, []int{3, 3}, region.getCallCounts())
 }
 
+func TestLoggedReadIsHedgedWhenDueAndAcceptsACopy(t *testing.T) {
+	for _, isLogged := range []bool{false, true} {
+		region := newScriptedRegion(t, 2, Options{})
+		region.logsReads = isLogged
+		for _, transaction := range []*Txn{NewTxn().Get("a"), NewTxn().Get("b"), NewTxn().Get("unstamped")} {
+			region.advanceTime(2 * tickInterval)
+			region.currentIndex, region.nodes[0].isPaused = 0, transaction.Operations[0].Key == "unstamped"
+			region.submitTransaction(transaction)
+		}
+		region.advanceTime(testLatency - 20*time.Millisecond)
+		require.Equal(t, isLogged, region.getCallCounts()[1] < 3, "a stamped read waits until it is due")
+		region.advanceTime(20 * time.Millisecond)
+		acceptingCount := 0
+		for _, hedge := range region.nodes[1].calls {
+			if hedge.AcceptsCopy {
+				acceptingCount++
+			}
+		}
+		require.Equal(t, map[bool]int{true: 2}[isLogged], acceptingCount)
+	}
+}
+
 func TestLoneCallIsAtTheStandbyBeforeTheCopyOfItsResult(t *testing.T) {
 	region := newScriptedRegion(t, 3, Options{})
 	region.answersWhenDue = true

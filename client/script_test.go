@@ -29,6 +29,8 @@ type scriptedRegion struct {
 	nodes           []scriptedNode
 	// answersWhenDue makes the nodes send results without answerCall.
 	answersWhenDue bool
+	// logsReads makes the nodes acknowledge every call with IsResultCopied.
+	logsReads bool
 	// getKeyDelay, if set, returns the extra latency of a request on every node.
 	getKeyDelay func(id RequestID) time.Duration
 	copyTimes   map[RequestID]time.Duration
@@ -209,7 +211,7 @@ func (r *scriptedRegion) runNode(index int) {
 		}
 		if call.stampedAt == 0 && r.now > call.receivedAt+node.stampDelay {
 			call.stampedAt = r.now
-			header.Acknowledgements = append(header.Acknowledgements, apicodec.Acknowledgement{FirstTag: call.Tag, CallCount: 1, ResultDueIn: testLatency + node.extraLatency})
+			header.Acknowledgements = append(header.Acknowledgements, apicodec.Acknowledgement{FirstTag: call.Tag, CallCount: 1, ResultDueIn: testLatency + node.extraLatency, IsResultCopied: r.logsReads})
 			if r.copyTimes[call.id] == 0 {
 				r.copyTimes[call.id] = r.now + latency + copyDelay
 			}

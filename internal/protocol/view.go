@@ -117,6 +117,15 @@ func (v *View) GetPeerSlot() (slot state.Slot) {
 // GetDecisionDelay returns about how long after its end a slot is decided without faults.
 func (v *View) GetDecisionDelay() time.Duration { return v.GetMaxRoundTrip() / 2 }
 
+// EstimateBoundDelay returns the time in which the bound request of a read reaches a majority, with its batching and its local hops.
+func (v *View) EstimateBoundDelay() time.Duration {
+	const margin = 16 * time.Millisecond
+	if index := (len(v.NearestRegions)+1)/2 - 1; index >= 0 {
+		return v.RoundTrips[v.NearestRegions[index]]/2 + margin
+	}
+	return margin
+}
+
 // GetBlockedLag returns how far a group or a partition may trail cluster time before
 // requests for it are refused outright.
 func (v *View) GetBlockedLag() time.Duration { return 800*time.Millisecond + 4*v.GetMaxRoundTrip() }

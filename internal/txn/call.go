@@ -17,9 +17,11 @@ type Call struct {
 	Request *Request
 	// Hedge states that the caller sent the same request to the node whose
 	// standby this is and is still waiting, so that call's result answers this
-	// one too. That holds only for a write: a copy of a read's result may come from
-	// an earlier call with the same ID, so a read always needs its own attempt.
+	// one too. A read also needs AcceptsCopy: a copy of its result may come from
+	// an earlier call with the same ID.
 	Hedge bool
+	// AcceptsCopy states that the Hedge of a read had a Stamp with IsResultCopied, and that its ID was created after the read began.
+	AcceptsCopy bool
 	// IsOriginalStamped states that the other node of a Hedge has broadcast an attempt, so this one rarely needs its own.
 	IsOriginalStamped bool
 	// Timeout bounds the time until the Reply; 0 selects a default.
@@ -45,6 +47,8 @@ type Stamp struct {
 	Token any
 	// ResultDueIn is the expected time until the Reply if nothing is late.
 	ResultDueIn time.Duration
+	// IsResultCopied states that the standby gets the result of the attempt, as it does for every write.
+	IsResultCopied bool
 }
 
 // Reply is the single answer to a Call. Exactly one of Result and Err is set.

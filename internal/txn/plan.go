@@ -99,6 +99,13 @@ type Planner struct {
 	indexByKey map[string]int
 }
 
+// IdentifyRead gives the plan of a read a Digest, so that its result names its request. That needs version 6.
+func (b *Planner) IdentifyRead(p *Plan) {
+	b.encoder.Data = b.encoder.Data[:0]
+	p.code(&b.encoder)
+	p.Digest = sha256.Sum256(b.encoder.Data)
+}
+
 // BuildPlan initializes p, reusing its memory, for a request that has passed Validate.
 func (b *Planner) BuildPlan(p *Plan, request *Request, layout topology.Layout) {
 	const maxRetainedBytes = 64 << 10

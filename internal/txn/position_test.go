@@ -88,7 +88,7 @@ func TestProgramOfFormat4StoresTheResultOfThatRelease(t *testing.T) {
 func TestProgramsAndResultsOfALaterFormatAreErrors(t *testing.T) {
 	plan := newAddPlan(txn.RequestID{1})
 	program := plan.AppendProgram(nil, 0)
-	require.ErrorIs(t, new(txn.Program).Decode(slices.Concat([]byte{program[0] | 0x80, 16}, program[1:])), txn.ErrLaterFormat)
+	require.ErrorIs(t, new(txn.Program).Decode(slices.Concat([]byte{program[0] | 0x80, 32}, program[1:])), txn.ErrLaterFormat)
 	result := txn.GetResult(encodeStoredResult(t, program, txn.NewPosition(9, 7)))
 	result[0]--
 	_, err := new(txn.ResultDecoder).DecodeResult(plan, result)

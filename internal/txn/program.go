@@ -114,10 +114,15 @@ const (
 	sumFlag = 2 * recheckFlag
 	// abbreviationFlag is added if each put and each ValueEquals has the length of its value. See abbreviation.go.
 	abbreviationFlag = 2 * sumFlag
+	// readIDFlag is added to the programRead of the home group if the request's ID and Digest follow, as those of a write do.
+	readIDFlag = 2 * abbreviationFlag
 	// programKindLimit is the next flag. A later release selects every new field or rule by such a
 	// flag, and a replica never votes for a program with one that it does not know.
-	programKindLimit = 2 * abbreviationFlag
+	programKindLimit = 2 * readIDFlag
 )
+
+// HasRequestID reports whether the result of the program names its request, so that a copy can answer a hedge.
+func (p *Program) HasRequestID() bool { return !p.ReadOnly || p.ID != (RequestID{}) }
 
 func (p *Plan) getProgramKind(participant int) int {
 	switch {
@@ -138,6 +143,8 @@ func (p *Plan) AppendProgram(buffer []byte, participant int) []byte {
 		flags = positionFlag
 	} else if kind == programWrite && p.Digest != (Digest{}) {
 		flags = shortIDFlag
+	} else if kind == programRead && p.Digest != (Digest{}) && (participant == 0 || p.isMirror(participant, resultSource)) {
+		flags = readIDFlag
 	}
 	if p.ReadAllowance > 0 {
 		flags |= allowanceFlag
@@ -167,10 +174,10 @@ func (p *Plan) AppendProgram(buffer []byte, participant int) []byte {
 	}
 	if kind == programWrite && flags&shortIDFlag != 0 {
 		buffer = append(buffer, p.ID[:creationTimeBytes]...)
-	} else if kind != programRead {
+	} else if kind != programRead || flags&readIDFlag != 0 {
 		buffer = binary.LittleEndian.AppendUint64(append(buffer, p.ID[:]...), p.LegacyDigest)
 	}
-	if kind >= programHomeWrite {
+	if kind >= programHomeWrite || flags&readIDFlag != 0 {
 		buffer = append(buffer, p.Digest[:]...)
 	}
 	buffer = appendCount(appendCount(buffer, p.getEncodedBudget()), len(p.Groups))
@@ -310,8 +317,8 @@ func (p *Program) Decode(data []byte) error {
 	}
 	kind &^= recheckFlag // Only IsRecheck needs it.
 	p.sumsReads, p.isAbbreviated, kind = kind&sumFlag != 0, kind&abbreviationFlag != 0, kind&^(sumFlag|abbreviationFlag)
-	hasMirroring := kind&mirroringFlag != 0
-	p.Mirroring, kind = nil, kind&^mirroringFlag
+	hasMirroring, hasReadID := kind&mirroringFlag != 0, kind&readIDFlag != 0
+	p.Mirroring, kind = nil, kind&^(mirroringFlag|readIDFlag)
 	p.isExtended, kind = kind&extensionFlag != 0, kind&^extensionFlag
 	p.hasPosition, kind = kind&positionFlag != 0, kind&^positionFlag
 	if p.readAllowance = 0; kind&allowanceFlag != 0 {
@@ -323,11 +330,12 @@ func (p *Program) Decode(data []byte) error {
 	if hasShortID {
 		p.hasPosition = false
 		codec.Array(&c, p.ID[:creationTimeBytes])
-	} else if !p.ReadOnly {
+	} else if !p.ReadOnly || hasReadID {
 		codec.Array(&c, p.ID[:])
 		p.LegacyDigest = c.ReadFixed64()
 	}
-	if kind >= programHomeWrite {
+	c.Require(!hasReadID || p.ReadOnly && p.ID != (RequestID{}), "program with the ID of a read is a write, or has none")
+	if kind >= programHomeWrite || hasReadID {
 		codec.Array(&c, p.Digest[:])
 	}
 	p.outputBudget = c.ReadIndex(UnlimitedOutput + 1)

@@ -98,11 +98,11 @@ func TestResponseMatchesGeneratedCode(t *testing.T) {
 		{Err: &txn.Error{Code: txn.CodeExpired, IsNotAttempted: true}},
 	}
 	header := Header{ClusterTime: 7 * time.Second, Pong: true, Node: &Node{"a", "b", "b:1", "eu", "c", 2, []string{"d:1", "e:1"}, []string{"f:1"}, []string{"g:1"}}, IsUnavailable: true, CommitLatency: time.Second,
-		Acknowledgements: []Acknowledgement{{0, 2, time.Millisecond}, {9, 1, 0}}, IsLagging: true}
+		Acknowledgements: []Acknowledgement{{0, 2, time.Millisecond, true}, {9, 1, 0, false}}, IsLagging: true}
 	const expectedJSON = `{"clusterTimeUs": 7000000, "pong": true, "node": {"name": "a", "standbyName": "b", "standbyAddress": "b:1", "region": "eu", "clusterId": "c",
 		"group": 2, "replicaAddresses": ["d:1", "e:1"], "addedAddresses": ["f:1"], "removedAddresses": ["g:1"]},
 		"unavailable": true, "commitLatencyUs": 1000000,
-		"acknowledgements": [{"callCount": 2, "resultDueInUs": 1000}, {"firstTag": 9, "callCount": 1}], "lagging": true, "replies": [
+		"acknowledgements": [{"callCount": 2, "resultDueInUs": 1000, "resultCopied": true}, {"firstTag": 9, "callCount": 1}], "lagging": true, "replies": [
 		{"response": {"requestId": "` + testIDText + `", "committed": true, "versions": [{"key": "a", "before": 1, "after": "9223372036854775808"}],
 			"results": [{"found": true, "value": "é"}, {}, {"integer": -5}, {"more": true, "rows": [{"key": "r", "valueBytes": "/w==", "version": 3}, {"key": "s"}]}, {"key": "t", "deletedCount": 4}],
 			"trace": {"headroomUs": 1, "fsyncUs": 2, "voteWaitUs": -3, "executionQueueUs": 4, "reportWaitUs": 5, "fastPath": true, "remote": true, "attemptCount": 2}, "position": "00d18c2e28008000000000000005", "commitTimeUs": "1800000000000000"}},

@@ -22,7 +22,7 @@ type Call struct {
 	Hedge   bool
 	Request []byte // Fields of a CommitRequest.
 
-	IsOriginalStamped, ReportsLatency bool
+	IsOriginalStamped, AcceptsCopy, ReportsLatency bool
 }
 
 // AppendCall appends call to a CommitStreamRequest and adds id and timeout to
@@ -33,7 +33,7 @@ func AppendCall(data []byte, call Call, id txn.RequestID, timeout time.Duration)
 	data, requestOffset := beginMessage(data, 3)
 	data = append(appendRequestID(data, id), call.Request...)
 	data = appendNonzero(data, 4, convertToMilliseconds(timeout))
-	data = appendFlag(endMessage(data, requestOffset), 4, call.IsOriginalStamped)
+	data = appendFlag(appendFlag(endMessage(data, requestOffset), 4, call.IsOriginalStamped), 5, call.AcceptsCopy)
 	return endMessage(appendFlag(data, 14, call.ReportsLatency), callOffset)
 }
 
@@ -70,6 +70,8 @@ func decodeCall(message []byte, call *Call) error {
 			call.Request = r.mergeMessage(call.Request)
 		case 4<<3 | varintField:
 			call.IsOriginalStamped = r.varint != 0
+		case 5<<3 | varintField:
+			call.AcceptsCopy = r.varint != 0
 		case 14<<3 | varintField:
 			call.ReportsLatency = r.varint != 0
 		}
@@ -99,6 +101,7 @@ type Header struct {
 type Acknowledgement struct {
 	FirstTag, CallCount uint64
 	ResultDueIn         time.Duration
+	IsResultCopied      bool
 }
 
 // AppendHeader appends header to a CommitStreamResponse.
@@ -108,7 +111,8 @@ func AppendHeader(data []byte, header Header) []byte {
 	for _, acknowledgement := range header.Acknowledgements {
 		data, offset = beginMessage(data, 5)
 		data = appendNonzero(appendNonzero(data, 1, acknowledgement.FirstTag), 2, acknowledgement.CallCount)
-		data = endMessage(appendNonzero(data, 3, uint64(max(acknowledgement.ResultDueIn.Microseconds(), 0))), offset)
+		data = appendNonzero(data, 3, uint64(max(acknowledgement.ResultDueIn.Microseconds(), 0)))
+		data = endMessage(appendFlag(data, 4, acknowledgement.IsResultCopied), offset)
 	}
 	data = appendFlag(appendFlag(data, 6, header.IsLagging), 7, header.IsUnavailable)
 	data = appendNonzero(data, 8, uint64(header.CommitLatency.Microseconds()))
@@ -214,6 +218,8 @@ func decodeAcknowledgement(message []byte, acknowledgement *Acknowledgement) err
 			acknowledgement.CallCount = r.varint
 		case 3<<3 | varintField:
 			acknowledgement.ResultDueIn = time.Duration(r.varint) * time.Microsecond
+		case 4<<3 | varintField:
+			acknowledgement.IsResultCopied = r.varint != 0
 		}
 	}
 	return r.err

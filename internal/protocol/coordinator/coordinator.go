@@ -228,9 +228,10 @@ func (c *Coordinator) submitCall(submitted *txn.Call) {
 	shape := getOutputShape(&pending.plan)
 	pending.callState = callState{
 		shape: shape, responseCost: c.admission.responseSizes.estimateCost(shape),
-		token: submitted.Token, hedge: submitted.Hedge && !pending.plan.ReadOnly, cost: getCost(&pending.plan), hasResultMemory: submitted.HasResultMemory,
+		token: submitted.Token, cost: getCost(&pending.plan), hasResultMemory: submitted.HasResultMemory,
 		submittedAt: now, admittedAt: now, deadline: now + min(cmp.Or(submitted.Timeout, defaultTimeout), maxTimeout),
 	}
+	pending.hedge = submitted.Hedge && (!pending.plan.ReadOnly || submitted.AcceptsCopy && pending.mayIdentifyRead())
 	c.lookUpIfRefused(pending)
 	if submitted.IsBulk && !pending.plan.ReadOnly && (len(pending.plan.Groups) == 1 || pending.plan.IsImportBatch()) {
 		pending.isBulk, pending.cost = true, 0 // Its flow limits it, so it takes no share of the other calls' windows.
@@ -241,6 +242,7 @@ func (c *Coordinator) submitCall(submitted *txn.Call) {
 	if c.admitLocalRead(pending) {
 		return
 	}
+	c.identifyRead(pending)
 	if c.placeNewCall(pending); pending.hedge && submitted.IsOriginalStamped {
 		pending.awaitsCopy, pending.cost = true, 0
 		c.completeAdmission(pending, nil)

@@ -33,7 +33,8 @@
 //
 // A strict read becomes an attempt if that check fails, which the replica foresees from the batches that arrive. So does one that tests the
 // time, names a system row, or reads over 256 KiB in a group; only its own region loads such large values. If the local replica is slow
-// and answers no probe within 40 ms, 250 reads per second and coordinator become attempts, and the rest ask the nearest healthy one.
+// and answers no probe within 40 ms, or is silent when those batches have arrived, 250 reads per second and coordinator become attempts, and
+// the rest ask the nearest healthy ones. From version 6, the standby gets the results of small logged reads, as it does those of writes.
 //
 // Reads use the capacity that writes leave. A read that exceeds one of these limits waits, and is refused at once after another has waited
 // in vain:

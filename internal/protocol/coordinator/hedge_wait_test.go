@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/cluster"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -39,6 +40,35 @@ func TestHedgeOfAStampedWriteMakesAnAttemptIfNoCopyComes(t *testing.T) {
 	h.sendResult(h.attempts[0])
 	h.runFor(10 * time.Millisecond)
 	require.NotNil(t, h.replies[0].Result)
+}
+
+func TestHedgedReadGetsACopyOnlyIfItAcceptsOneOfItsOwnRequest(t *testing.T) {
+	for _, test := range []struct {
+		name                               string
+		version                            uint32
+		acceptsCopy, hasOtherKey, isServed bool
+	}{
+		{"accepted", wire.Version6, true, false, true},
+		{"not accepted", wire.Version6, false, false, false},
+		{"other request", wire.Version6, true, true, false},
+		{"version 5", wire.Version6 - 1, true, false, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			h := newHarness(t)
+			h.context.View.ClusterState = &cluster.State{ActiveVersion: test.version}
+			read := h.newRequest(txn.Get)
+			original := protocoltest.NewPlan(layout, read)
+			if test.hasOtherKey {
+				original.Operations = []txn.Operation{{Kind: txn.Get, Key: "other"}}
+			}
+			new(txn.Planner).IdentifyRead(original)
+			original.Operations = read.Operations
+			h.receiveResult(2, newResult(originalRef, original))
+			h.submitCall(txn.Call{Request: read, Hedge: true, IsOriginalStamped: true, AcceptsCopy: test.acceptsCopy})
+			h.runFor(30 * time.Millisecond)
+			require.Equal(t, test.isServed, len(h.replies) == 1 && h.replies[0].Result != nil)
+		})
+	}
 }
 
 func TestCopyOfAnExclusionEndsTheWaitOfHedges(t *testing.T) {

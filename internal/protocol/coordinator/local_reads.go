@@ -73,6 +73,7 @@ type localRead struct {
 	waitUntil  time.Duration
 	size       int
 	roundCount int
+	watch      readWatch
 	// isOptimistic marks a strict read of several partitions.
 	isOptimistic, isRemote bool
 	partMemory             [2]readPart
@@ -89,7 +90,8 @@ type readPart struct {
 	isExact                 bool // See wire.ReadRequest.
 	askedRegions            uint8
 	replica                 topology.NodeID // The last that was asked.
-	hedgeAt                 time.Duration
+	// hedgeAt is the timeout of its request, or while it needs a bound, that of its echo.
+	hedgeAt time.Duration
 }
 
 type requestBuffer struct {
@@ -175,6 +177,9 @@ func (c *Coordinator) requestPart(r *localRead, participant int, replica topolog
 	}
 	l.requestsDueAt = min(l.requestsDueAt, dueAt)
 	part.hedgeAt = dueAt + min(slotWait, context.View.GetMaxRoundTrip()) + context.View.RoundTrips[region] + pullMargin
+	if remoteRegions := part.askedRegions &^ (1 << context.Region); remoteRegions == 1<<region { // A timeout there would cost a third round trip.
+		part.hedgeAt = dueAt
+	}
 	c.sendReadRequest(replica, &r.call.plan, participant, wire.ReadRequest{
 		ID: r.id, MinSlot: minSlot, KnownSlot: part.last, MaxWait: max(r.waitUntil-context.Now, 0), IsOptimistic: r.isOptimistic, IsExact: part.isExact,
 	})
@@ -237,7 +242,7 @@ func (c *Coordinator) handleReadAnswer(r *localRead, participant int, from topol
 		c.abandonStrictRead(r)
 		return
 	case answer.Status == wire.ReadConflict:
-		c.logRead(r)
+		c.handleConflict(r, answer.Last)
 		return
 	case answer.Last < part.minSlot:
 		return

@@ -84,7 +84,7 @@ func (c *Coordinator) compareReads(results *wire.Results) {
 	}
 	var result wire.Result
 	for reader := wire.NewReader(results.Data); reader.ReadResult(&result); {
-		for i := 0; i < len(generations) && result.HasData() && result.RequestID == (txn.RequestID{}); i++ {
+		for i := 0; i < len(generations) && result.HasData(); i++ {
 			if read, found := generations[i].byRef[result.Ref]; found && read.resultHash != xxhash.Sum64(result.Data) {
 				delete(generations[i].byRef, result.Ref)
 				c.queueRecheck(result.Ref, generations[i].requests[read.start:read.end], read.restoreEpoch)

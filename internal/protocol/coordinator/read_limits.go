@@ -26,6 +26,8 @@ type readLimit struct {
 	perSecond float64 // 0 without a limit.
 	bucket    protocol.TokenBucket
 	probe     readProbe
+	// The last request for an echo of the local replica, and the last time that it has echoed.
+	echoRequestedAt, echoedTime time.Duration
 	// The rest is of the interval since startedAt.
 	startedAt  time.Duration
 	endedCount int
@@ -43,20 +45,23 @@ func (c *Coordinator) recordEcho(replica topology.NodeID, sentAt time.Duration) 
 		return
 	}
 	limit, delay := &c.localReads.limits[group], context.Now-sentAt-context.View.RoundTrips[region]
+	if region == context.Region && sentAt <= context.Now { // It may answer an earlier process.
+		limit.echoedTime = max(limit.echoedTime, sentAt)
+	}
 	if limit.echoCount++; limit.echoCount == 1 || delay < limit.minDelay {
 		limit.minDelay = delay
 	}
 }
 
 // adjustRate ends an interval that has lasted long enough. While there is a queue, reads end at the rate that the replica can
-// serve. A single echo may be that of a pause.
+// serve. A single echo may be that of a pause. A limit that delays no read would only deny the detours around a stalled replica.
 func (l *readLimit) adjustRate(now time.Duration) {
 	elapsed := now - l.startedAt
 	if elapsed < adjustInterval {
 		return
 	}
 	switch rate := float64(l.endedCount) / elapsed.Seconds(); {
-	case l.echoCount > 1 && l.minDelay > maxEchoDelay:
+	case l.echoCount > 1 && l.minDelay > maxEchoDelay && (rate > minReadsPerSecond || l.hasRefused):
 		l.perSecond = max(rate*0.8, minReadsPerSecond)
 	case rate < l.perSecond/2 && !l.hasRefused:
 		l.perSecond = 0

@@ -12,6 +12,10 @@ import (
 // A node counts as slow for half a second after a stall of a few tens of milliseconds. A strict read through another region takes
 // up to three round trips, so a coordinator probes its slow local replica, and reads there while that answers promptly.
 
+// probeValidity is how long after its last probe a replica counts as prompt again, until the timeout of the next. The reads
+// of one coordinator and group may be further apart than pullMargin, and would then all enter the log.
+const probeValidity = 100 * time.Millisecond
+
 // readProbe is a copy of a read's request, for the slot that should just have been decided. Its answer has no other use.
 type readProbe struct {
 	id                          uint64
@@ -24,6 +28,9 @@ func (c *Coordinator) probeLocalReplica(plan *txn.Plan, participant int) {
 	replica, probe := context.GetLocalReplica(plan.Groups[participant]), &l.limits[plan.Groups[participant]].probe
 	if context.View.Health[replica] != wire.Slow || context.Now < probe.nextAt {
 		return
+	}
+	if context.Now >= probe.sentAt+probeValidity {
+		probe.promptUntil = context.Now + pullMargin
 	}
 	probe.id, probe.sentAt, probe.nextAt = l.nextID, context.Now, context.Now+pullMargin
 	l.nextID, l.requestsDueAt = l.nextID+1, context.Now

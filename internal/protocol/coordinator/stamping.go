@@ -231,7 +231,7 @@ func (c *Coordinator) sendBatch(calls []*call, slot state.Slot, stampedCount int
 		if pending.attemptCount++; pending.attemptCount > 1 {
 			context.Counters[protocol.AttemptsRestamped]++
 		}
-		c.answers.Stamps = append(c.answers.Stamps, txn.Stamp{Token: pending.token, ResultDueIn: dueIn})
+		c.answers.Stamps = append(c.answers.Stamps, txn.Stamp{Token: pending.token, ResultDueIn: dueIn, IsResultCopied: pending.plan.Digest != txn.Digest{}})
 		pending.attempts, b.pollAt = append(pending.attempts, attempt{b, index}), min(b.pollAt, pending.deadline)
 	}
 	context.WakeAt(b.pollAt)

@@ -19,10 +19,10 @@ type requestKey struct {
 	digest txn.Digest
 }
 
-// standby holds copies of the results of writes that another coordinator stamped. When
+// standby holds copies of the results of calls that another coordinator stamped. When
 // that one pauses, its clients hedge here and get the results of the attempts already in
-// flight, a round trip sooner than from new attempts. A read is never answered from a
-// copy, which could be older than the call.
+// flight, a round trip sooner than from new attempts. A copy could be older than a read, which
+// therefore accepts one only if its client has created its ID after it began. The attempt then lies within the read.
 type standby struct {
 	current, previous generation
 	rotatedAt         time.Duration
@@ -42,6 +42,20 @@ type generation struct {
 
 func (pending *call) getRequestKey() requestKey {
 	return requestKey{pending.plan.ID, pending.plan.Digest}
+}
+
+// mayIdentifyRead reports whether pending is a small strict read of a client, whose result the standby can get.
+func (pending *call) mayIdentifyRead() bool {
+	plan := &pending.plan
+	_, isOwn := pending.token.(ownToken)
+	return plan.ReadOnly && plan.UsesVersion6 && plan.Snapshot == nil && plan.Transfer == nil && !isOwn && pending.cost == 1 && pending.responseCost == 0
+}
+
+// identifyRead precedes the admission of a call that needs an attempt.
+func (c *Coordinator) identifyRead(pending *call) {
+	if pending.mayIdentifyRead() {
+		c.planner.IdentifyRead(&pending.plan)
+	}
 }
 
 func (g *generation) findResult(key requestKey) (result wire.Result, ok bool) {
@@ -71,7 +85,7 @@ func (s *standby) removeHedge(pending *call) {
 	}
 }
 
-// addHedge answers a hedged write from a stored copy, or makes it wait for one.
+// addHedge answers a hedge from a stored copy, or makes it wait for one.
 func (c *Coordinator) addHedge(pending *call) {
 	key := pending.getRequestKey()
 	c.standby.hedges[key] = pending

@@ -72,9 +72,10 @@ func (c *Coordinator) getBoundInterval() time.Duration {
 
 // mayReadWithoutLog reports whether a strict read is likely to succeed as a local one. The slot of a local read may precede its
 // call, so a condition on time needs the log. So does a read of system rows, whose slot must follow all decided ones.
+// The original of a hedge that accepts a copy is in the log already.
 func (c *Coordinator) mayReadWithoutLog(pending *call) bool {
 	plan := &pending.plan
-	return !c.tuning.LogsStrictReads && pending.responseCost*costUnitBytes < maxUnloggedReadBytes && !plan.TestsCommitTime() &&
+	return !c.tuning.LogsStrictReads && !pending.hedge && pending.responseCost*costUnitBytes < maxUnloggedReadBytes && !plan.TestsCommitTime() &&
 		!slices.ContainsFunc(plan.Keys, func(use txn.KeyUse) bool { return topology.IsSystemKey(use.Key) })
 }
 
@@ -135,6 +136,9 @@ func (c *Coordinator) awaitBounds(r *localRead) {
 		}
 		r.parts[participant].needsBound, bounds.reads = true, append(bounds.reads, boundedRead{r, r.id, participant, bounds.getNextIndex()})
 	}
+	if r.isOptimistic {
+		c.startWatch(r)
+	}
 }
 
 func (b *groupBounds) getNextIndex() uint64 { return b.firstIndex + uint64(len(b.requests)) }
@@ -189,10 +193,20 @@ func (c *Coordinator) handleReadBound(from topology.NodeID, answer *wire.ReadBou
 			if part.needsBound, part.askedRegions = false, 0; part.last >= minSlot {
 				c.advanceLocalRead(r)
 			} else {
-				c.requestPart(r, waiter.participant, c.chooseReadReplica(b.group, 0), minSlot)
+				c.requestBoundedPart(r, waiter.participant, minSlot)
 			}
 		}
 	}
+}
+
+// requestBoundedPart asks the nearest prompt replica. A local one that is only slow may still answer first.
+func (c *Coordinator) requestBoundedPart(r *localRead, participant int, minSlot state.Slot) {
+	group := r.call.plan.Groups[participant]
+	replica, local := c.chooseReadReplica(group, 0), c.context.GetLocalReplica(group)
+	if replica != local && c.context.View.Health[local] == wire.Slow && c.takeDetourBudget(r) {
+		c.requestPart(r, participant, local, minSlot)
+	}
+	c.requestPart(r, participant, replica, minSlot)
 }
 
 // findBound returns the bound from the answers with membership, if those are a majority.
@@ -226,6 +240,10 @@ func (c *Coordinator) pollStrictRead(r *localRead) {
 	}
 	for participant := range r.parts {
 		part := &r.parts[participant]
+		if r.isOptimistic && part.needsBound && c.pollWatch(r, participant) && c.takeDetourBudget(r) {
+			c.logRead(r)
+			return
+		}
 		isHealthy := c.isReplicaPrompt(part.replica)
 		if !part.isRequested || isHealthy && context.Now < part.hedgeAt {
 			continue
@@ -260,6 +278,7 @@ func (c *Coordinator) logRead(r *localRead) {
 	pending := c.removeLocalRead(r)
 	pending.responseCost, pending.admittedAt = max(pending.responseCost, pending.neededBytes/costUnitBytes), c.context.Now
 	c.context.Counters[protocol.ReadsLogged]++
+	c.identifyRead(pending)
 	c.placeNewCall(pending)
 	c.admitCall(pending, false)
 }

@@ -186,6 +186,6 @@ func (e *Executor) decideTask(t *task, isIncluded bool) {
 func (o *outbox) announceExclusion(ref wire.Ref, program *txn.Program, resultRegions uint8) {
 	o.broadcastReport(ref, program, txn.ExcludedReport)
 	if resultRegions>>o.context.Region&1 != 0 {
-		o.sendResult(&wire.Result{Ref: ref, Verdict: txn.VerdictExcluded}, !program.ReadOnly)
+		o.sendResult(&wire.Result{Ref: ref, Verdict: txn.VerdictExcluded}, program.HasRequestID())
 	}
 }

@@ -151,7 +151,7 @@ func (e *Executor) HandleInput(input *protocol.Envelope) {
 	case *wire.ReadRequests:
 		e.handleReadRequests(input.Peer, body)
 	case protocol.ArrivedWrites:
-		e.localReads.addArrivedWrites(body)
+		e.addArrivedWrites(body)
 	case *wire.Subscription:
 		e.handleSubscription(input.Peer, body)
 	case *wire.EffectDigests, divergence.MaxIndependence:

@@ -66,10 +66,11 @@ func (e *Executor) getSystemChangeSlot() state.Slot {
 	return max(getVersionSlot(max(rows.gateVersion, rows.ownershipVersion)), rows.schedule.GetPhaseStart(e.delivered))
 }
 
-// findEarlierSlot returns the slot at which r is served instead of slot, if it can be. That is its minimum if it is exact, or else the slot before
-// the overdue writes to its partitions. Such a write may stay unresolved for as long as another group is down, or the region is isolated.
+// findEarlierSlot returns the slot at which r is served instead of slot, if it can be. That is its minimum if it is exact, or if it checks
+// an optimistic report, which a write above its bound must not fail. Otherwise it is the slot before the overdue writes to its partitions.
+// Such a write may stay unresolved for as long as another group is down, or the region is isolated.
 func (e *Executor) findEarlierSlot(r *localRead, slot state.Slot) state.Slot {
-	if r.IsExact {
+	if r.IsExact || r.IsOptimistic && r.KnownSlot != 0 {
 		return r.MinSlot
 	}
 	for i := 0; i < len(r.partitions) && slot > r.MinSlot && !r.IsOptimistic; i++ {
@@ -88,7 +89,7 @@ func (e *Executor) rewindLocalRead(r *localRead) (priorRows map[uint64][]txn.Row
 	}
 	if slices.ContainsFunc(r.partitions, func(hash uint64) bool { return e.findLastWrite(hash) > earlier }) {
 		var ok bool
-		if priorRows, ok = e.findPriorRows(r, earlier); !ok {
+		if priorRows, r.rewoundWrite, ok = e.findPriorRows(r, earlier); !ok {
 			return nil
 		}
 		r.rewoundAt = e.localReads.writeCount + 1
@@ -177,6 +178,9 @@ func (e *Executor) cancelCaptures(r *localRead, status wire.ReadStatus) {
 		if l.captures[ref] = remaining; len(remaining) == 0 {
 			delete(l.captures, ref)
 		}
+	}
+	if status == wire.ReadConflict { // It ends the request, so the coordinator must not ignore it.
+		resolved = 0
 	}
 	e.finishLocalRead(r, &wire.ReadAnswer{Status: status, Last: resolved})
 }

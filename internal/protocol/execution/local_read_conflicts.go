@@ -16,35 +16,56 @@ import (
 const (
 	// A cell of conflictWatch.cells holds a slot, and above it the low bits of a partition's hash.
 	arrivalSlotBits = 42
-	maxWatchedCount = 1 << 16
-	// watchMargin is added to the time in which a bound request reaches a majority.
-	watchMargin = 8 * time.Millisecond
+	maxWatchCount   = 1 << 16
+	// watchMargin is added to the delay of a bound. It covers the wait for the other groups' first reports, and a stall of ordering.
+	watchMargin = 80 * time.Millisecond
 )
 
 type conflictWatch struct {
 	// cells is indexed like lastWrites.cells. A write replaces that of another partition.
-	cells   []uint64
-	watched []watchedPartition
+	cells []uint64
+	// watches is ordered by age, and numbered from expiredCount+1. lastWatches holds the number of each partition's last one.
+	watches      []partitionWatch
+	expiredCount int
+	lastWatches  map[uint64]int
 }
 
-type watchedPartition struct {
+type partitionWatch struct {
 	readID, hash uint64
-	slot         state.Slot
-	until        time.Duration
-	coordinator  topology.NodeID
+	// A write between these slots is reported. The first is that of the read's report, and the second falls to that of the write.
+	reportSlot, conflictSlot state.Slot
+	until                    time.Duration
+	coordinator              topology.NodeID
+	previous                 int // The number of the partition's previous watch.
 }
 
-func (l *localReads) addArrivedWrites(writes protocol.ArrivedWrites) {
-	if l.conflicts.cells == nil {
-		l.conflicts.cells = make([]uint64, len(l.lastWrites.cells))
+func (e *Executor) addArrivedWrites(writes protocol.ArrivedWrites) {
+	l, w := &e.localReads, &e.localReads.conflicts
+	if w.cells == nil {
+		w.cells = make([]uint64, len(l.lastWrites.cells))
 	}
-	if len(l.conflicts.cells) == 0 {
-		l.conflicts.cells = nil
+	if len(w.cells) == 0 {
+		w.cells = nil
 		return
 	}
 	for _, write := range writes {
-		l.conflicts.cells[write.Partition>>l.lastWrites.shift] = write.Partition<<arrivalSlotBits | uint64(max(write.Slot, l.findArrivedWrite(write.Partition)))
+		w.cells[write.Partition>>l.lastWrites.shift] = write.Partition<<arrivalSlotBits | uint64(max(write.Slot, l.findArrivedWrite(write.Partition)))
+		for number := w.lastWatches[write.Partition]; number > w.expiredCount; {
+			watch := &w.watches[number-w.expiredCount-1]
+			if number = watch.previous; watch.reportSlot < write.Slot && write.Slot < watch.conflictSlot {
+				e.reportConflict(watch, write.Slot)
+			}
+		}
 	}
+}
+
+// reportConflict follows the arrival of a write for slot. A coordinator of version 5 does not compare that with its bound.
+func (e *Executor) reportConflict(watch *partitionWatch, slot state.Slot) {
+	answer := wire.ReadAnswer{ID: watch.readID, Status: wire.ReadConflict}
+	if watch.conflictSlot = slot; e.context.View.GetActiveVersion() >= wire.Version6 {
+		answer.Last = slot
+	}
+	e.sendReadAnswer(watch.coordinator, &answer)
 }
 
 // findArrivedWrite returns the highest slot for which a write to the partition with hash is known to have arrived, or 0.
@@ -60,27 +81,29 @@ func (l *localReads) findArrivedWrite(hash uint64) state.Slot {
 
 // watchConflicts follows the start of the first report of an optimistic read, and reports whether no conflict is known yet.
 func (e *Executor) watchConflicts(r *localRead) bool {
-	l, view := &e.localReads, e.context.View
+	l, w, c := &e.localReads, &e.localReads.conflicts, e.context
 	if slices.ContainsFunc(r.partitions, func(hash uint64) bool { return l.findArrivedWrite(hash) > r.slot }) {
 		return false
 	}
-	until := e.context.Now + watchMargin
-	if index := e.context.Layout.RegionCount/2 - 1; index >= 0 && index < len(view.NearestRegions) {
-		until += view.RoundTrips[view.NearestRegions[index]] / 2
+	if w.lastWatches == nil {
+		w.lastWatches = map[uint64]int{}
 	}
-	for _, hash := range r.partitions[:min(len(r.partitions), maxWatchedCount-len(l.conflicts.watched))] {
-		l.conflicts.watched = append(l.conflicts.watched, watchedPartition{r.ID, hash, r.slot, until, r.coordinator})
+	delay := c.View.EstimateBoundDelay()
+	lastSlot := state.GetEndedSlot(c.ClusterTime + delay)
+	if c.View.GetActiveVersion() >= wire.Version6 {
+		lastSlot = state.GetEndedSlot(c.ClusterTime + delay + watchMargin)
+	}
+	for _, hash := range r.partitions[:min(len(r.partitions), maxWatchCount-len(w.watches))] {
+		w.watches = append(w.watches, partitionWatch{r.ID, hash, r.slot, lastSlot + 1, c.Now + delay + watchMargin, r.coordinator, w.lastWatches[hash]})
+		w.lastWatches[hash] = w.expiredCount + len(w.watches)
 	}
 	return true
 }
 
-func (e *Executor) reportConflicts() {
-	l := &e.localReads
-	l.conflicts.watched = slices.DeleteFunc(l.conflicts.watched, func(watched watchedPartition) bool {
-		hasConflict := l.findArrivedWrite(watched.hash) > watched.slot
-		if hasConflict {
-			e.sendReadAnswer(watched.coordinator, &wire.ReadAnswer{ID: watched.readID, Status: wire.ReadConflict})
+func (w *conflictWatch) expireWatches(now time.Duration) {
+	for ; len(w.watches) > 0 && now >= w.watches[0].until; w.watches = w.watches[1:] {
+		if w.expiredCount++; w.lastWatches[w.watches[0].hash] == w.expiredCount {
+			delete(w.lastWatches, w.watches[0].hash)
 		}
-		return hasConflict || e.context.Now >= watched.until
-	})
+	}
 }

@@ -70,7 +70,9 @@ type localRead struct {
 	waitCount           int        // Of its captures, or of its outstanding loads.
 	awaited             []wire.Ref // The keys of its captures.
 	// rewoundAt is 0, or one above the writeCount at which it took the prior states of all writes above slot.
-	rewoundAt uint64
+	// No write to its partitions is then between rewoundWrite and slot.
+	rewoundAt    uint64
+	rewoundWrite state.Slot
 	// isInvalid is set if a load may have shown a write above slot.
 	hasLoaded, isInvalid, isRestarted bool
 
@@ -290,15 +292,21 @@ func (l *localReads) releaseRead(r *localRead) {
 func (e *Executor) reportLocalRead(r *localRead, omittedBytes int) {
 	answer := wire.ReadAnswer{First: e.getSystemChangeSlot(), Last: r.slot}
 	input := txn.ReportInput{Keys: r.states, OmittedBytes: omittedBytes}
+	findLastWrite := func(hash uint64) state.Slot {
+		if r.rewoundAt != 0 {
+			return min(e.findLastWrite(hash), r.rewoundWrite)
+		}
+		return e.findLastWrite(hash)
+	}
 	for i, key := range r.states {
 		if input.OmittedRepeatedBytes += int(r.keys[i].omittedBytes) * int(r.keys[i].RepeatCount); key.Version != 0 {
 			answer.First = max(answer.First, getVersionSlot(key.Version))
 		} else {
-			answer.First = max(answer.First, e.findLastWrite(r.keys[i].partition))
+			answer.First = max(answer.First, findLastWrite(r.keys[i].partition))
 		}
 	}
 	for i := range r.scans[:r.scannedCount] {
-		answer.First, input.Scans = max(answer.First, e.findLastWrite(r.scans[i].partition)), append(input.Scans, r.scans[i].result)
+		answer.First, input.Scans = max(answer.First, findLastWrite(r.scans[i].partition)), append(input.Scans, r.scans[i].result)
 	}
 	if r.scannedCount < len(r.scans) {
 		answer.First = r.slot
@@ -347,7 +355,7 @@ func (e *Executor) flushReadAnswers(buffer *answerBuffer) {
 // flushLocalReads follows runTasks and the emission of the attempts' reports and loads.
 func (e *Executor) flushLocalReads() {
 	l := &e.localReads
-	isExpiryDue := len(l.waiting)+len(l.capturing)+len(l.conflicts.watched) > 0 && l.expiryTimer.Fire(e.context, expiryInterval)
+	isExpiryDue := len(l.waiting)+len(l.capturing) > 0 && l.expiryTimer.Fire(e.context, expiryInterval)
 	isExpired := func(r *localRead) bool { return isExpiryDue && e.context.Now >= r.expiresAt }
 	l.capturing = slices.DeleteFunc(l.capturing, func(r *localRead) bool {
 		if r.waitCount == 0 {
@@ -361,7 +369,6 @@ func (e *Executor) flushLocalReads() {
 		return false
 	})
 	if isExpiryDue {
-		e.reportConflicts()
 		l.waiting = slices.DeleteFunc(l.waiting, func(r *localRead) bool {
 			if !isExpired(r) {
 				return false
@@ -370,6 +377,7 @@ func (e *Executor) flushLocalReads() {
 			return true
 		})
 	}
+	l.conflicts.expireWatches(e.context.Now)
 	e.startLocalLoads()
 	for i := range l.answers {
 		e.flushReadAnswers(&l.answers[i])

@@ -91,11 +91,11 @@ func (r *phaseRunner) rotatePriorStates() {
 }
 
 // findPriorRows returns, by partition of r and in ascending order, the state at the end of slot of each key that a later write has changed.
-// It fails if one is unknown, or a write up to slot is unresolved.
-func (e *Executor) findPriorRows(r *localRead, slot state.Slot) (_ map[uint64][]txn.Row, ok bool) {
+// No other write to those partitions is above lastWrite. It fails if a state is unknown, or a write up to slot is unresolved.
+func (e *Executor) findPriorRows(r *localRead, slot state.Slot) (_ map[uint64][]txn.Row, lastWrite state.Slot, ok bool) {
 	isBlocked := func(hash uint64) bool { return e.overlay.findUnresolvedWrite(hash, slot) != nil }
-	if max(e.localReads.lastWrites.floor, e.getSystemChangeSlot()) > slot || slices.ContainsFunc(r.partitions, isBlocked) {
-		return nil, false
+	if lastWrite = max(e.localReads.lastWrites.floor, e.getSystemChangeSlot()); lastWrite > slot || slices.ContainsFunc(r.partitions, isBlocked) {
+		return nil, 0, false
 	}
 	type laterWrite struct {
 		*priorState
@@ -104,17 +104,24 @@ func (e *Executor) findPriorRows(r *localRead, slot state.Slot) (_ map[uint64][]
 	var writes []laterWrite
 	for index := range e.phases.parts {
 		p := &e.phases.parts[index].evaluator.priors
-		if p.floor > slot {
-			return nil, false
+		if lastWrite = max(lastWrite, p.floor); lastWrite > slot {
+			return nil, 0, false
 		}
 		for _, g := range [...]*priorGeneration{&p.previous, &p.current} {
+			if g.lastSlot <= slot {
+				lastWrite = max(lastWrite, g.lastSlot)
+			}
 			for i := 0; g.lastSlot > slot && i < len(g.states); i++ {
 				prior := &g.states[i]
-				if _, isUsed := slices.BinarySearch(r.partitions, prior.partition); !isUsed || prior.ref.Slot <= slot {
+				if _, isUsed := slices.BinarySearch(r.partitions, prior.partition); !isUsed {
+					continue
+				}
+				if prior.ref.Slot <= slot {
+					lastWrite = max(lastWrite, prior.ref.Slot)
 					continue
 				}
 				if !prior.isKnown {
-					return nil, false
+					return nil, 0, false
 				}
 				row := txn.Row{Key: string(g.data[prior.start:prior.keyEnd]), Value: bytes.Clone(g.data[prior.keyEnd:prior.end]), Version: prior.version}
 				writes = append(writes, laterWrite{prior, row})
@@ -126,7 +133,7 @@ func (e *Executor) findPriorRows(r *localRead, slot state.Slot) (_ map[uint64][]
 	for _, write := range slices.CompactFunc(writes, func(a, b laterWrite) bool { return a.row.Key == b.row.Key }) {
 		rows[write.partition] = append(rows[write.partition], write.row)
 	}
-	return rows, true
+	return rows, lastWrite, true
 }
 
 // rewindPartition follows capturePartition, and gives r the states in priorRows instead.

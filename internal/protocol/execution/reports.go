@@ -75,7 +75,7 @@ func (e *Executor) emitResult(t *task, verdict txn.Verdict, data []byte) {
 	case !e.throttle.maySendAnswer(region, len(data)): // No task waits for a link to another region, whose coordinator pulls what does not fit.
 		return
 	}
-	e.outbox.sendResult(&result, !t.program.ReadOnly)
+	e.outbox.sendResult(&result, t.program.HasRequestID())
 }
 
 // isResultSubstitute reports whether all replicas that were asked for the task's small result have

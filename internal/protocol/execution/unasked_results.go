@@ -10,9 +10,9 @@ import (
 )
 
 // A region that subscribes to this replica lacks the results of its own, and the other region that it has asked may
-// have a slow node too. A substitute therefore also sends the results of that region's writes, with the recent ones.
+// have a slow node too. A substitute therefore also sends the results of that region's calls, with the recent ones.
 
-// unaskedResults holds the encoded results of writes that were not sent, for one to two periods of half of replayRetention.
+// unaskedResults holds the encoded results with a request ID that were not sent, for one to two periods of half of replayRetention.
 type unaskedResults struct {
 	current, previous []byte
 	rotatedAt         time.Duration
@@ -33,7 +33,7 @@ func (s *substitution) hasSubscriberIn(region int) bool {
 // mayNeedUnaskedResult reports whether a subscriber may need the result of t, of size bytes. At a high
 // volume a region subscribes only to the nearest replica, which it has also asked for results.
 func (s *substitution) mayNeedUnaskedResult(t *task, size int) bool {
-	return t.resultRegions != 0 && !t.program.ReadOnly && size < largeReadBytes && s.context.Now >= s.highVolumeUntil
+	return t.resultRegions != 0 && t.program.HasRequestID() && size < largeReadBytes && s.context.Now >= s.highVolumeUntil
 }
 
 // retainResult keeps result for a future subscriber, unless its share of memory is full.

@@ -53,14 +53,23 @@ func (n *Network) chooseColumn(to topology.NodeID, preferred, excluded, avoided 
 	return best, bestHealth
 }
 
-// sendMessage sends to any other node. It prefers the receiver's column, because a
-// message from afar often stands in for a node of the receiver's region. An urgent message takes two routes.
+// getPreferredColumn returns group, that of the receiver, because a message from afar often stands in for a node of the receiver's region.
+// The requests of a read stand in for the local replica of group, whose stall would otherwise delay those to all regions.
+func (n *Network) getPreferredColumn(group int, message wire.Message) int {
+	switch message.(type) {
+	case *wire.BoundRequest, *wire.ReadRequests:
+		return n.context.Group
+	}
+	return group
+}
+
+// sendMessage sends to any other node. An urgent message takes two routes.
 func (n *Network) sendMessage(to topology.NodeID, route protocol.Route, message wire.Message) {
 	c := n.context
 	region, group := c.Layout.GetRegion(to), c.Layout.GetGroup(to)
 	column := noColumn
 	if region != c.Region && group != c.Group && !n.monitor.UsesDirectLink(to) {
-		column, _ = n.chooseColumn(to, group, noColumn, noColumn)
+		column, _ = n.chooseColumn(to, n.getPreferredColumn(group, message), noColumn, noColumn)
 	}
 	if needsVerifiedPath(message) && n.isRouteBlocked(column, to) {
 		isSent := n.sendOnVerifiedPath(to, wire.Forward{From: c.Self, Column: group, Group: group, Regions: 1 << region, Message: message})

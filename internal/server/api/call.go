@@ -165,7 +165,7 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 		} else if waitTime >= call.timeout { // Its timeout expired during the wait for memory.
 			call.deliverReply(txn.Reply{Err: errNoMemory})
 		} else {
-			buffer = append(buffer, txn.Call{Token: call, Request: &call.request, Hedge: encoded[i].Hedge, IsOriginalStamped: encoded[i].IsOriginalStamped,
+			buffer = append(buffer, txn.Call{Token: call, Request: &call.request, Hedge: encoded[i].Hedge, IsOriginalStamped: encoded[i].IsOriginalStamped, AcceptsCopy: encoded[i].AcceptsCopy,
 				Timeout: call.timeout - waitTime, IsBulk: c.isBulk, RestoreID: c.restoreID,
 				MissingOperand: call.missingOperand})
 		}

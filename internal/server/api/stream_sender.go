@@ -74,10 +74,11 @@ func (s *stream) addStamps(stamps []txn.Stamp, now time.Time) []txn.Stamp {
 	list := s.pending.acknowledgements
 	for ; len(stamps) > 0 && stamps[0].Token.(*call).batch.caller.stream == s; stamps = stamps[1:] {
 		tag, dueIn, last := stamps[0].Token.(*call).tag, elapsed+stamps[0].ResultDueIn, len(list)-1
-		if last >= 0 && list[last].ResultDueIn == dueIn && list[last].FirstTag+list[last].CallCount == tag && tag > 0 {
+		isCopied := stamps[0].IsResultCopied
+		if last >= 0 && list[last].ResultDueIn == dueIn && list[last].IsResultCopied == isCopied && list[last].FirstTag+list[last].CallCount == tag && tag > 0 {
 			list[last].CallCount++
 		} else {
-			list = append(list, apicodec.Acknowledgement{FirstTag: tag, CallCount: 1, ResultDueIn: dueIn})
+			list = append(list, apicodec.Acknowledgement{FirstTag: tag, CallCount: 1, ResultDueIn: dueIn, IsResultCopied: isCopied})
 		}
 	}
 	s.pending.acknowledgements = list

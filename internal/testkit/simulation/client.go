@@ -26,13 +26,14 @@ type request struct {
 type call struct {
 	request                  *request
 	hedge, isOriginalStamped bool
-	isBulk                   bool
+	acceptsCopy, isBulk      bool
 	timeout                  time.Duration
 	onReply                  func()
 
 	process              *process // The receiver, once it has passed the call to its Node.
 	sendTime, submitTime time.Duration
 	dueTime              time.Duration // Of the result, by the last acknowledgement, or 0.
+	isResultCopied       bool          // By the last acknowledgement.
 	isRetryOfResult      bool          // The request had a result at submitTime.
 	reply                *txn.Reply
 	replyTime            time.Duration
@@ -164,6 +165,7 @@ func (c *client) startCall(h *host) {
 func (c *client) startHedge(h *host, primary *call) {
 	c.countEvent("hedge")
 	hedge := &call{request: primary.request, hedge: true, isOriginalStamped: primary.request.ID[15]%2 == 0, timeout: primary.timeout}
+	hedge.acceptsCopy = primary.isResultCopied
 	hedge.onReply = func() {
 		if hedge.reply.Result != nil {
 			c.finishRequest()

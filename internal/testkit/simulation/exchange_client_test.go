@@ -102,6 +102,7 @@ func (c *exchangeClient) chooseNode(firstIndex int) *host {
 
 func (c *exchangeClient) sendTrade(sent *trade, h *host, isHedge bool) {
 	group, current := c.layout.GetGroup(h.id), &call{request: sent.request, hedge: isHedge, timeout: clientTimeout}
+	current.acceptsCopy = isHedge && slices.ContainsFunc(sent.calls, func(earlier *call) bool { return earlier.isResultCopied })
 	current.onReply = func() { c.scheduleAction(0, func() { c.handleReply(sent, current.reply) }) }
 	sent.outstandingCount++
 	c.unacknowledged[group] = append(c.unacknowledged[group], c.sendCall(h, current))
@@ -111,7 +112,7 @@ func (c *exchangeClient) sendTrade(sent *trade, h *host, isHedge bool) {
 			return
 		}
 		dueTime := current.dueTime
-		if sent.IsReadOnly() { // The standby gets no copy of its result.
+		if sent.IsReadOnly() && !current.isResultCopied {
 			dueTime = 0
 		}
 		if standby := c.chooseNode(group + 1); c.now >= dueTime && c.getLag(h) >= clientHedgeLag && c.getLag(standby) < clientAvoidLag {

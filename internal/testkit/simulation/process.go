@@ -100,7 +100,7 @@ func (p *process) takeCalls() protocol.Envelope {
 			p.recorder.recordSubmission(submitted)
 		}
 		calls[i] = txn.Call{Token: submitted, Request: &submitted.request.Request, Hedge: submitted.hedge, IsOriginalStamped: submitted.isOriginalStamped,
-			IsBulk: submitted.isBulk, Timeout: submitted.timeout}
+			AcceptsCopy: submitted.acceptsCopy, IsBulk: submitted.isBulk, Timeout: submitted.timeout}
 	}
 	p.calls = nil
 	return protocol.Envelope{To: protocol.RoleCoordinator, Peer: p.id, Body: calls}
@@ -166,7 +166,8 @@ func (p *process) getOpenCall(token any) *call {
 
 func (p *process) deliverAnswers(answers *protocol.Answers) {
 	for _, stamp := range answers.Stamps {
-		p.getOpenCall(stamp.Token).dueTime = p.now + stamp.ResultDueIn
+		stamped := p.getOpenCall(stamp.Token)
+		stamped.dueTime, stamped.isResultCopied = p.now+stamp.ResultDueIn, stamp.IsResultCopied
 	}
 	for _, reply := range answers.Replies {
 		p.deliverReply(reply)

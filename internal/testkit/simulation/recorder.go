@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -126,6 +128,24 @@ func (r *request) hasNoEffect() bool {
 	return len(r.calls) > 0 && !slices.ContainsFunc(r.calls, func(sent *call) bool { return !sent.hasNoEffect() })
 }
 
+// isRepeatedReadResult reports whether the call of sent with index has the result of a read attempt that has answered another call
+// earlier. That needs a hedge that accepts a copy. The history holds the attempt once, with the earlier end.
+func (r *recorder) isRepeatedReadResult(sent *request, index int) bool {
+	made := sent.calls[index]
+	hasResult := func(c *call) bool { return c.reply != nil && c.reply.Result != nil }
+	for otherIndex, other := range sent.calls {
+		if !made.acceptsCopy && !other.acceptsCopy || !sent.IsReadOnly() || !hasResult(made) || !hasResult(other) ||
+			other.reply.Result.Position != made.reply.Result.Position || cmp.Or(cmp.Compare(other.replyTime, made.replyTime), otherIndex-index) >= 0 {
+			continue
+		}
+		if !reflect.DeepEqual(other.reply.Result, made.reply.Result) {
+			r.failf("one attempt of the read %v has the results %+v and %+v", sent.ID, *other.reply.Result, *made.reply.Result)
+		}
+		return true
+	}
+	return false
+}
+
 // checkHistory verifies strict serializability, and that the stored results
 // match what the clients were told. All replicas must have caught up.
 func (r *recorder) checkHistory() {
@@ -140,7 +160,10 @@ func (r *recorder) checkHistory() {
 		if expected := r.storedPositions[sent.ID]; sent.stored && sent.result != nil && sent.result.Position != expected {
 			r.failf("wrong_position: request %v has the position %v, expected that of its attempt, %v", sent.ID, sent.result.Position, expected)
 		}
-		for _, made := range sent.calls {
+		for index, made := range sent.calls {
+			if r.isRepeatedReadResult(sent, index) {
+				continue
+			}
 			recorded := history.Call{Request: &sent.Request, Start: sent.invokeTime, End: r.now, NotCommitted: made.hasNoEffect()}
 			if made.reply != nil {
 				recorded.End, recorded.Result = made.replyTime, made.reply.Result

@@ -1579,12 +1579,15 @@ type Call struct {
 	// Chosen by the caller and returned in the Reply.
 	Tag uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	// The caller still waits for the same request on the node whose standby or
-	// replica this is, so a write may be answered with that call's result. A read is not.
+	// replica this is, so a write may be answered with that call's result. A read needs accepts_copy.
 	Hedge   bool           `protobuf:"varint,2,opt,name=hedge,proto3" json:"hedge,omitempty"`
 	Request *CommitRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
-	// With hedge: the other node has acknowledged the write, and has sent a message at least 15 ms
+	// With hedge: the other node has acknowledged the call, and has sent a message at least 15 ms
 	// later. This node then waits for a copy of that result before it makes an attempt of its own.
 	OriginalStamped bool `protobuf:"varint,4,opt,name=original_stamped,json=originalStamped,proto3" json:"original_stamped,omitempty"`
+	// With hedge, for a read: the other node has acknowledged it with result_copied, and the caller has
+	// created its request ID after the read began. With a reused ID, the result could be stale.
+	AcceptsCopy bool `protobuf:"varint,5,opt,name=accepts_copy,json=acceptsCopy,proto3" json:"accepts_copy,omitempty"`
 	// The caller will send the request's latency in latencies_us, so the node does not measure it.
 	ReportsLatency bool `protobuf:"varint,14,opt,name=reports_latency,json=reportsLatency,proto3" json:"reports_latency,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1645,6 +1648,13 @@ func (x *Call) GetRequest() *CommitRequest {
 func (x *Call) GetOriginalStamped() bool {
 	if x != nil {
 		return x.OriginalStamped
+	}
+	return false
+}
+
+func (x *Call) GetAcceptsCopy() bool {
+	if x != nil {
+		return x.AcceptsCopy
 	}
 	return false
 }
@@ -1774,6 +1784,8 @@ type Acknowledgement struct {
 	CallCount uint64 `protobuf:"varint,2,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
 	// The time from this message until the replies are expected.
 	ResultDueInUs uint64 `protobuf:"varint,3,opt,name=result_due_in_us,json=resultDueInUs,proto3" json:"result_due_in_us,omitempty"`
+	// The standby gets a copy of the results, also of those of reads.
+	ResultCopied  bool `protobuf:"varint,4,opt,name=result_copied,json=resultCopied,proto3" json:"result_copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1827,6 +1839,13 @@ func (x *Acknowledgement) GetResultDueInUs() uint64 {
 		return x.ResultDueInUs
 	}
 	return 0
+}
+
+func (x *Acknowledgement) GetResultCopied() bool {
+	if x != nil {
+		return x.ResultCopied
+	}
+	return false
 }
 
 // Reply is the single answer to a Call.
@@ -3138,12 +3157,13 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\x05calls\x18\x01 \x03(\v2\x12.forestamp.v1.CallR\x05calls\x12\x12\n" +
 	"\x04ping\x18\x02 \x01(\bR\x04ping\x12!\n" +
 	"\flatencies_us\x18\x0f \x03(\rR\vlatenciesUs\x12*\n" +
-	"\x11read_latencies_us\x18\x0e \x03(\rR\x0freadLatenciesUs\"\xb9\x01\n" +
+	"\x11read_latencies_us\x18\x0e \x03(\rR\x0freadLatenciesUs\"\xdc\x01\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05hedge\x18\x02 \x01(\bR\x05hedge\x125\n" +
 	"\arequest\x18\x03 \x01(\v2\x1b.forestamp.v1.CommitRequestR\arequest\x12)\n" +
-	"\x10original_stamped\x18\x04 \x01(\bR\x0foriginalStamped\x12'\n" +
+	"\x10original_stamped\x18\x04 \x01(\bR\x0foriginalStamped\x12!\n" +
+	"\faccepts_copy\x18\x05 \x01(\bR\vacceptsCopy\x12'\n" +
 	"\x0freports_latency\x18\x0e \x01(\bR\x0ereportsLatency\"\xdc\x02\n" +
 	"\x14CommitStreamResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.forestamp.v1.ReplyR\areplies\x12&\n" +
@@ -3153,12 +3173,13 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\x10acknowledgements\x18\x05 \x03(\v2\x1d.forestamp.v1.AcknowledgementR\x10acknowledgements\x12\x18\n" +
 	"\alagging\x18\x06 \x01(\bR\alagging\x12 \n" +
 	"\vunavailable\x18\a \x01(\bR\vunavailable\x12*\n" +
-	"\x11commit_latency_us\x18\b \x01(\x04R\x0fcommitLatencyUs\"v\n" +
+	"\x11commit_latency_us\x18\b \x01(\x04R\x0fcommitLatencyUs\"\x9b\x01\n" +
 	"\x0fAcknowledgement\x12\x1b\n" +
 	"\tfirst_tag\x18\x01 \x01(\x04R\bfirstTag\x12\x1d\n" +
 	"\n" +
 	"call_count\x18\x02 \x01(\x04R\tcallCount\x12'\n" +
-	"\x10result_due_in_us\x18\x03 \x01(\x04R\rresultDueInUs\"\x8d\x01\n" +
+	"\x10result_due_in_us\x18\x03 \x01(\x04R\rresultDueInUs\x12#\n" +
+	"\rresult_copied\x18\x04 \x01(\bR\fresultCopied\"\x8d\x01\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12:\n" +
 	"\bresponse\x18\x02 \x01(\v2\x1c.forestamp.v1.CommitResponseH\x00R\bresponse\x12+\n" +

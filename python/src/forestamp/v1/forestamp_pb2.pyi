@@ -7,28 +7,32 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Acknowledgement(_message.Message):
-    __slots__ = ["call_count", "first_tag", "result_due_in_us"]
+    __slots__ = ["call_count", "first_tag", "result_copied", "result_due_in_us"]
     CALL_COUNT_FIELD_NUMBER: _ClassVar[int]
     FIRST_TAG_FIELD_NUMBER: _ClassVar[int]
+    RESULT_COPIED_FIELD_NUMBER: _ClassVar[int]
     RESULT_DUE_IN_US_FIELD_NUMBER: _ClassVar[int]
     call_count: int
     first_tag: int
+    result_copied: bool
     result_due_in_us: int
-    def __init__(self, first_tag: _Optional[int] = ..., call_count: _Optional[int] = ..., result_due_in_us: _Optional[int] = ...) -> None: ...
+    def __init__(self, first_tag: _Optional[int] = ..., call_count: _Optional[int] = ..., result_due_in_us: _Optional[int] = ..., result_copied: bool = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ["hedge", "original_stamped", "reports_latency", "request", "tag"]
+    __slots__ = ["accepts_copy", "hedge", "original_stamped", "reports_latency", "request", "tag"]
+    ACCEPTS_COPY_FIELD_NUMBER: _ClassVar[int]
     HEDGE_FIELD_NUMBER: _ClassVar[int]
     ORIGINAL_STAMPED_FIELD_NUMBER: _ClassVar[int]
     REPORTS_LATENCY_FIELD_NUMBER: _ClassVar[int]
     REQUEST_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
+    accepts_copy: bool
     hedge: bool
     original_stamped: bool
     reports_latency: bool
     request: CommitRequest
     tag: int
-    def __init__(self, tag: _Optional[int] = ..., hedge: bool = ..., request: _Optional[_Union[CommitRequest, _Mapping]] = ..., original_stamped: bool = ..., reports_latency: bool = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., hedge: bool = ..., request: _Optional[_Union[CommitRequest, _Mapping]] = ..., original_stamped: bool = ..., accepts_copy: bool = ..., reports_latency: bool = ...) -> None: ...
 
 class Change(_message.Message):
     __slots__ = ["key", "value", "value_bytes", "version"]
