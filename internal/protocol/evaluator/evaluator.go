@@ -20,7 +20,7 @@ const maxMessageBytes = 128 << 10
 // Evaluator is the state machine of protocol.RoleEvaluator.
 type Evaluator struct {
 	context      *protocol.Context
-	messages     []message
+	input        input
 	slots        []*slot // Ascending.
 	readySlots   []*slot // Those with ready tasks, descending.
 	discardTimer protocol.Timer
@@ -33,7 +33,6 @@ type Evaluator struct {
 	memory        arena.Arena[byte]
 
 	// Scratch.
-	dependency  wire.Dependency
 	program     txn.Program
 	decodedTask *task // That of program, during runTasks.
 	reports     []txn.Report
@@ -66,39 +65,16 @@ func (v *Evaluator) HandleInput(input *protocol.Envelope) {
 		if v.context.Layout.GetRegion(input.Peer) == v.context.Region {
 			v.executed[group] = executedSlot{body.Executed, v.context.Now}
 		}
-		v.messages = append(v.messages, message{wire.NewReader(body.Data), group})
+		v.input.dependencyMessages = append(v.input.dependencyMessages, dependencyMessage{wire.NewReader(body.Data), uint16(group)})
 	case *wire.Reports:
-		v.messages = append(v.messages, message{wire.NewReader(body.Data), noGroup})
+		v.input.reportMessages = append(v.input.reportMessages, wire.NewReader(body.Data))
 	}
-}
-
-// message is an input that Flush has yet to read. By then the prefetch of its reader has completed.
-type message struct {
-	reader wire.Reader
-	group  int // The sender's if it holds dependencies, and noGroup if it holds reports.
-}
-
-const noGroup = -1
-
-func (v *Evaluator) readMessages() {
-	var report wire.Report
-	for i := range v.messages {
-		m := &v.messages[i]
-		for m.group == noGroup && m.reader.ReadReport(&report) {
-			v.addReport(&report)
-		}
-		for m.group != noGroup && !v.isOverLimit() && m.reader.ReadDependency(&v.dependency) {
-			v.demand.countTask(m.group)
-			v.addTask(&v.dependency, int32(m.group))
-		}
-	}
-	clear(v.messages)
-	v.messages = v.messages[:0]
 }
 
 // Flush runs ready tasks and sends the derived reports. Once no task is ready, it forgets old slots.
 func (v *Evaluator) Flush() {
-	v.readMessages()
+	v.readDependencies()
+	v.readReports()
 	if v.runTasks() {
 		v.discardSlots()
 	} else {
@@ -110,11 +86,8 @@ func (v *Evaluator) Flush() {
 	v.derivedGroups = v.derivedGroups[:0]
 }
 
-func (v *Evaluator) addReport(report *wire.Report) {
-	s := v.useSlot(report.Slot)
-	a := v.getOrCreateAttempt(s, report.ID)
-	index := v.getOrCreatePart(s, a, int32(report.Group))
-	if p := &s.parts[index]; p.report == nil {
+func (v *Evaluator) addReport(s *slot, report *wire.Report) {
+	if a, p := v.getOrCreatePart(s, report.ID, uint16(report.Group)); p.report == 0 {
 		if v.storeReport(s, a, p, report.Data); a.firstWaiter != 0 && a.hasAllReports() {
 			v.removeWaiters(s, a, v.scheduleTask)
 		}
@@ -122,9 +95,9 @@ func (v *Evaluator) addReport(report *wire.Report) {
 }
 
 func (v *Evaluator) storeReport(s *slot, a *attempt, p *part, report txn.Report) {
-	p.report = report
+	p.report, s.reports = int32(len(s.reports)), append(s.reports, report)
 	a.reportCount++
-	v.addSize(s, len(report))
+	v.addSize(s, reportBytes+len(report))
 }
 
 // broadcastReport passes report to the other participants of Evaluator.program.

@@ -73,14 +73,15 @@ func (h *harness) shareAttempt(slot state.Slot, keys ...wire.KeySource) {
 	h.flushOutput()
 }
 
-func (h *harness) flushOutput() {
+func (h *harness) flushOutput() (wakeAt time.Duration) {
 	h.Flush()
-	output, _ := protocoltest.TakeOutput(h.t, h.context)
+	output, wakeAt := protocoltest.TakeOutput(h.t, h.context)
 	for _, reports := range protocoltest.ListBodies[*wire.Reports](output) {
 		for _, report := range protocoltest.ListEntries(reports.Data, (*wire.Reader).ReadReport) {
 			h.derived[report.Ref] = report.Data
 		}
 	}
+	return wakeAt
 }
 
 func (h *harness) runFor(duration time.Duration) {
@@ -170,4 +171,47 @@ func TestChainStopsWhenItsEffectsExceedTheMemory(t *testing.T) {
 	share := h.context.GetQueueBytes(protocol.EvaluatorShare)
 	require.Greater(t, len(h.derived)*payloadBytes, share/2)
 	require.Less(t, len(h.derived)*payloadBytes, 2*share)
+}
+
+func TestBacklogDrainsInBoundedStepsWithItsOldestSlotsFirst(t *testing.T) {
+	const root, waiterCount = 1, 2000
+	h := newHarness(t)
+	for slot := state.Slot(root + 1); slot <= root+waiterCount; slot++ {
+		h.shareAttempt(slot, wire.KeySource{Writer: newRef(root)})
+	}
+	h.shareAttempt(root, wire.KeySource{})
+	require.Greater(t, len(h.derived), 100)
+	require.Less(t, len(h.derived), waiterCount/2)
+	for slot := range state.Slot(len(h.derived)) {
+		require.Contains(t, h.derived, newRef(root+slot))
+	}
+	for wakeAt := h.context.Now; wakeAt <= h.context.Now; {
+		wakeAt = h.flushOutput()
+	}
+	require.Len(t, h.derived, 1+waiterCount)
+}
+
+// The duplicates would fill the memory many times, and the evaluator would then forget the newest slot.
+func TestDuplicatesOfAWaitingTaskTakeNoMemory(t *testing.T) {
+	const predecessor, repeated, newest = 100, 200, 300
+	h := newHarness(t)
+	h.context.QueueBytes = 1 << 20
+	h.shareAttempt(newest, wire.KeySource{Writer: newRef(predecessor)})
+	for range 2000 {
+		h.shareAttempt(repeated, wire.KeySource{Writer: newRef(predecessor)})
+	}
+	h.shareAttempt(predecessor, wire.KeySource{})
+	require.Len(t, h.derived, 3)
+}
+
+func TestDuplicateReplacesATaskWhosePredecessorWasForgotten(t *testing.T) {
+	const predecessor, waiting = 100, 200
+	h := newHarness(t)
+	h.shareAttempt(waiting, wire.KeySource{Writer: newRef(predecessor)})
+	h.executed = map[topology.NodeID]state.Slot{sharingReplica: 150}
+	h.runFor(100 * time.Millisecond)
+	h.shareAttempt(predecessor, wire.KeySource{})
+	require.NotContains(t, h.derived, newRef(waiting))
+	h.shareAttempt(waiting, wire.KeySource{Writer: newRef(predecessor)})
+	require.Contains(t, h.derived, newRef(waiting))
 }

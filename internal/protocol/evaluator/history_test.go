@@ -20,7 +20,7 @@ type workload struct {
 	slotCount, attemptsPerSlot, accountCount int
 	initialBalance                           int
 	// The fractions are those of all attempts.
-	hotFraction, readFraction, retryFraction, excludedFraction, expiredFraction float64
+	hotFraction, wideFraction, readFraction, retryFraction, excludedFraction, expiredFraction float64
 }
 
 // attemptPart is one group's part in an attempt, as a serial execution finds it.
@@ -128,6 +128,11 @@ func (s *serialStore) drawRequest(sequence uint64) *txn.Request {
 	}
 	for index := range [...]int{0, 0, 0, 0, 1, 1, 1, 2, 2, 3}[s.random.IntN(10)] {
 		request.Operations = append(request.Operations, txn.Operation{Kind: txn.Put, Key: fmt.Sprintf("{r%d.%d}/%d", sequence, min(index, 1), index), Value: make([]byte, 128)})
+	}
+	if s.wideFraction > 0 && s.random.Float64() < s.wideFraction { // It has more groups than an attempt holds inline.
+		for range 8 {
+			request.Operations = append(request.Operations, txn.Operation{Kind: txn.Add, Key: s.loadBalance(s.drawAccount()), Delta: 1})
+		}
 	}
 	s.requests = append(s.requests, request)
 	return request

@@ -96,7 +96,7 @@ func checkRandomInputs(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	w := workload{
 		layout: protocoltest.NewLayout(3, 2+random.IntN(8)), slotCount: 20 + random.IntN(300), accountCount: 3 + random.IntN(200), initialBalance: 1000,
-		hotFraction: 0.5, readFraction: 0.15, retryFraction: 0.1, excludedFraction: 0.02, expiredFraction: 0.02,
+		hotFraction: 0.5, wideFraction: 0.1, readFraction: 0.15, retryFraction: 0.1, excludedFraction: 0.02, expiredFraction: 0.02,
 	}
 	w.attemptsPerSlot = 1 + random.IntN(1500/w.slotCount)
 	m := &model{byPart: map[partKey]*partModel{}}

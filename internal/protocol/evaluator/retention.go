@@ -16,9 +16,9 @@ const (
 	idleRetention      = 250 * time.Millisecond
 	waitingRetention   = 4 * time.Second
 	obsoleteSlotMargin = state.Slot(40 * time.Millisecond / state.SlotWidth)
-	// The slots that await reuse take at most the evaluator's share divided by freeShareDivisor.
+	// The slots that await reuse take at most the evaluator's share divided by freeShareDivisor. One whose arrays were mostly spare is not reused.
 	freeShareDivisor = 8
-	slotCacheLength  = 256
+	slotCacheLength  = 2048
 )
 
 func compareSlot(s *slot, number state.Slot) int { return cmp.Compare(s.number, number) }
@@ -42,7 +42,7 @@ func (v *Evaluator) useSlot(number state.Slot) *slot {
 	if s == nil {
 		s = v.createSlot(number)
 	}
-	s.countUse(v.context.Now)
+	s.usedAt = v.context.Now
 	return s
 }
 
@@ -105,16 +105,24 @@ func (v *Evaluator) discardSlots() {
 	for len(v.slots) > 0 && isFull() {
 		v.releaseSlot(len(v.slots) - 1)
 	}
+	if len(v.slots) == 0 { // The last batch would keep its messages alive.
+		v.input = input{}
+	}
 }
 
 // releaseSlot forgets element index of slots, and drops the tasks that wait for it.
 func (v *Evaluator) releaseSlot(index int) {
 	s := v.slots[index]
+	dropTask := func(waiting *slot, task int32) {
+		if t := &waiting.tasks[task]; t.stage == stageWaiting && waiting.predecessors[t.predecessorStart].Slot == s.number {
+			t.stage = stageDropped
+		}
+	}
 	for i := 0; s.waiterCount > 0; i++ {
-		v.removeWaiters(s, &s.attempts[i], func(waiting *slot, task int32) { waiting.tasks[task].stage = stageDropped })
+		v.removeWaiters(s, &s.attempts[i], dropTask)
 	}
 	v.slots, v.slotCache[s.number%slotCacheLength], v.size = slices.Delete(v.slots, index, index+1), nil, v.size-s.size
-	if capacityBytes := s.getCapacityBytes(); v.freeBytes+capacityBytes <= v.getShareBytes()/freeShareDivisor {
+	if capacityBytes := s.getCapacityBytes(); capacityBytes <= 2*s.size && v.freeBytes+capacityBytes <= v.getShareBytes()/freeShareDivisor {
 		s.resetContents()
 		v.freeSlots.Put(s)
 		v.freeBytes += capacityBytes

@@ -5,26 +5,24 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/forestamp/forestamp/internal/arena"
-	"github.com/forestamp/forestamp/internal/cpucache"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // slot holds all that the evaluator knows of one slot, in arrays that only grow until the slot is forgotten at once.
-// Their elements refer to each other by index, and to another slot only by its number. Element 0 of parts, tasks and waiters is unused,
+// Their elements refer to each other by index, and to another slot only by its number. Element 0 of reports, tasks and waiters is unused,
 // so the index 0 means none.
 type slot struct {
-	number   state.Slot
-	usedAt   time.Duration
-	useCount int // At usedAt.
-	size     int // In bytes, with the data that its elements refer to.
+	number state.Slot
+	usedAt time.Duration
+	size   int // In bytes, with the data that its elements refer to.
 
 	// attempts is a hash table with linear probing. Its length is a power of two, and at most half is in use.
 	attempts     []attempt
 	attemptCount int
-	parts        []part
+	extraParts   map[partKey]*part
+	reports      []txn.Report
 	tasks        []task
 	keys         []txn.KeyState
 	predecessors []predecessor
@@ -37,14 +35,16 @@ type slot struct {
 	firstUnresolved int
 }
 
-// attempt is an element of a slot's hash table. A pointer to it is valid until the next getOrCreateAttempt.
+// attempt is an element of a slot's hash table, and fills one cache line. A pointer into it is valid until the next getOrCreatePart.
 type attempt struct {
-	id                     wire.AttemptID
-	firstPart, firstWaiter int32
+	id          wire.AttemptID
+	firstWaiter int32
 	// participantCount is 0 until a task of the attempt is derived.
 	reportCount, participantCount uint16
-	isUsed                        bool
+	parts                         [4]part // Any others are in slot.extraParts.
 }
+
+func (a *attempt) isUsed() bool { return a.parts[0].isUsed }
 
 func (a *attempt) hasAllReports() bool {
 	return a.participantCount > 0 && a.reportCount >= a.participantCount
@@ -52,15 +52,20 @@ func (a *attempt) hasAllReports() bool {
 
 // part is one group's part in an attempt.
 type part struct {
-	report txn.Report
+	report int32
 	// task is the one that is derived, or else the latest.
-	task  int32
-	next  int32 // Of the same attempt.
-	group int32
+	task              int32
+	group             uint16
+	isUsed, isDerived bool
+}
+
+type partKey struct {
+	id    wire.AttemptID
+	group uint16
 }
 
 // waiter names a task that waits for an attempt. The task's slot may have been forgotten since, or even been created again,
-// which at worst wakes or drops another task.
+// so it may name another task. Running that is harmless.
 type waiter struct {
 	slot       state.Slot
 	task, next int32
@@ -69,7 +74,8 @@ type waiter struct {
 // The memory of the elements, with the spare capacity of their arrays.
 const (
 	attemptBytes     = 4 * int(unsafe.Sizeof(attempt{}))
-	partBytes        = 2 * int(unsafe.Sizeof(part{}))
+	extraPartBytes   = 64
+	reportBytes      = 2 * int(unsafe.Sizeof(txn.Report{}))
 	taskBytes        = 2 * int(unsafe.Sizeof(task{}))
 	keyBytes         = 2 * int(unsafe.Sizeof(txn.KeyState{}))
 	predecessorBytes = 2 * int(unsafe.Sizeof(predecessor{}))
@@ -81,7 +87,7 @@ const (
 func newSlot(similar *slot) *slot {
 	return &slot{
 		attempts: make([]attempt, max(1<<bits.Len(uint(2*similar.attemptCount)), minTableLength)),
-		parts:    make([]part, 1, 1+len(similar.parts)*5/4), tasks: make([]task, 1, 1+len(similar.tasks)*5/4), waiters: make([]waiter, 1, 1+len(similar.waiters)*5/4),
+		reports:  make([]txn.Report, 1, 1+len(similar.reports)*5/4), tasks: make([]task, 1, 1+len(similar.tasks)*5/4), waiters: make([]waiter, 1, 1+len(similar.waiters)*5/4),
 		keys: make([]txn.KeyState, 0, len(similar.keys)*5/4), predecessors: make([]predecessor, 0, len(similar.predecessors)*5/4),
 	}
 }
@@ -89,34 +95,16 @@ func newSlot(similar *slot) *slot {
 // getCapacityBytes returns the memory of the slot's arrays.
 func (s *slot) getCapacityBytes() int {
 	return int(unsafe.Sizeof(*s)) + len(s.attempts)*attemptBytes/4 +
-		(cap(s.parts)*partBytes+cap(s.tasks)*taskBytes+cap(s.keys)*keyBytes+cap(s.predecessors)*predecessorBytes+cap(s.waiters)*waiterBytes)/2
+		(cap(s.reports)*reportBytes+cap(s.tasks)*taskBytes+cap(s.keys)*keyBytes+cap(s.predecessors)*predecessorBytes+cap(s.waiters)*waiterBytes)/2
 }
 
 // resetContents empties the slot and keeps its arrays.
 func (s *slot) resetContents() {
 	clear(s.attempts)
-	clear(s.parts)
+	clear(s.reports)
 	clear(s.tasks)
 	clear(s.keys)
-	*s = slot{attempts: s.attempts, parts: s.parts[:1], tasks: s.tasks[:1], keys: s.keys[:0], predecessors: s.predecessors[:0], waiters: s.waiters[:1], ready: s.ready[:0]}
-}
-
-// prefetchUseCount is the number of uses in one step whose cache misses cost about as much as a prefetch of the whole slot.
-const prefetchUseCount = 4
-
-// countUse restarts the slot's retention, and prefetches its arrays once they have proved to be in demand in this step.
-func (s *slot) countUse(now time.Duration) {
-	if s.usedAt != now {
-		s.usedAt, s.useCount = now, 0
-	}
-	if s.useCount++; s.useCount == prefetchUseCount {
-		cpucache.PrefetchSlice(s.attempts)
-		cpucache.PrefetchSlice(s.parts)
-		cpucache.PrefetchSlice(s.waiters)
-		cpucache.PrefetchSlice(s.tasks)
-		cpucache.PrefetchSlice(s.predecessors)
-		cpucache.PrefetchSlice(s.keys)
-	}
+	*s = slot{attempts: s.attempts, reports: s.reports[:1], tasks: s.tasks[:1], keys: s.keys[:0], predecessors: s.predecessors[:0], waiters: s.waiters[:1], ready: s.ready[:0]}
 }
 
 // getHomeIndex returns the index of attempts at which the search for id begins.
@@ -128,53 +116,53 @@ func (s *slot) getHomeIndex(id wire.AttemptID) int {
 // findAttempt returns the attempt with id, or else the unused element that it would take.
 func (s *slot) findAttempt(id wire.AttemptID) *attempt {
 	for index := s.getHomeIndex(id); ; index = (index + 1) & (len(s.attempts) - 1) {
-		if a := &s.attempts[index]; a.id == id || !a.isUsed {
+		if a := &s.attempts[index]; a.id == id || !a.isUsed() {
 			return a
 		}
 	}
 }
 
-func (v *Evaluator) getOrCreateAttempt(s *slot, id wire.AttemptID) *attempt {
+// getOrCreatePart returns the attempt with id, and the part of group in it.
+func (v *Evaluator) getOrCreatePart(s *slot, id wire.AttemptID, group uint16) (*attempt, *part) {
 	a := s.findAttempt(id)
-	if a.isUsed {
-		return a
+	if !a.isUsed() {
+		if s.attemptCount++; 2*s.attemptCount > len(s.attempts) {
+			s.growTable()
+			a = s.findAttempt(id)
+		}
+		a.id = id
+		v.addSize(s, attemptBytes)
 	}
-	if s.attemptCount++; 2*s.attemptCount > len(s.attempts) {
-		s.growTable()
-		a = s.findAttempt(id)
+	p := s.findPart(a, group)
+	if p == nil {
+		if p = new(part); s.extraParts == nil {
+			s.extraParts = map[partKey]*part{}
+		}
+		s.extraParts[partKey{id, group}] = p
+		v.addSize(s, extraPartBytes)
 	}
-	a.id, a.isUsed = id, true
-	v.addSize(s, attemptBytes)
-	return a
+	p.group, p.isUsed = group, true
+	return a, p
 }
 
 func (s *slot) growTable() {
 	previous := s.attempts
 	s.attempts = make([]attempt, 2*len(previous))
 	for i := range previous {
-		if previous[i].isUsed {
+		if previous[i].isUsed() {
 			*s.findAttempt(previous[i].id) = previous[i]
 		}
 	}
 }
 
-// findPart returns the index of the part of group in a, or 0.
-func (s *slot) findPart(a *attempt, group int32) int32 {
-	index := a.firstPart
-	for index != 0 && s.parts[index].group != group {
-		index = s.parts[index].next
+// findPart returns the part of group in a, or else an unused element of a.parts, or nil.
+func (s *slot) findPart(a *attempt, group uint16) *part {
+	for i := range a.parts {
+		if p := &a.parts[i]; p.group == group || !p.isUsed {
+			return p
+		}
 	}
-	return index
-}
-
-func (v *Evaluator) getOrCreatePart(s *slot, a *attempt, group int32) int32 {
-	if index := s.findPart(a, group); index != 0 {
-		return index
-	}
-	p := arena.AppendZero(&s.parts)
-	p.group, p.next, a.firstPart = group, a.firstPart, int32(len(s.parts)-1)
-	v.addSize(s, partBytes)
-	return a.firstPart
+	return s.extraParts[partKey{a.id, group}]
 }
 
 func (v *Evaluator) addSize(s *slot, size int) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/forestamp/forestamp/internal/arena"
-	"github.com/forestamp/forestamp/internal/cpucache"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -13,8 +12,7 @@ type stage uint8
 
 const (
 	stageDropped  stage = iota
-	stageReady          // The task is in slot.ready.
-	stageWaiting        // It is a waiter of its oldest remaining predecessor.
+	stageWaiting        // The task is in slot.ready, or a waiter of its oldest remaining predecessor.
 	stageDerived        // Its part has a report, and its keys have their prior state.
 	stageFinished       // The attempt has all its reports, and the keys have their state after it.
 )
@@ -25,11 +23,11 @@ type task struct {
 	id           wire.AttemptID
 	program      []byte
 	writeVersion uint64
-	part         int32
 	// These are ranges of slot.keys and slot.predecessors. The latter is oldest first, and lacks those that are known to be finished.
 	keyStart, keyEnd                 int32
 	predecessorStart, predecessorEnd int32
 
+	group                               uint16
 	stage                               stage
 	isReported, omitsValues, isExcluded bool
 }
@@ -45,37 +43,28 @@ const noKey = -1
 
 func (s *slot) getKeys(t *task) []txn.KeyState { return s.keys[t.keyStart:t.keyEnd:t.keyEnd] }
 
-// prefetchTask prefetches the data of t that is outside the slot's arrays.
-func (s *slot) prefetchTask(t *task) {
-	cpucache.PrefetchBytes(t.program)
-	for i := t.keyStart; i < t.keyEnd; i++ {
-		cpucache.PrefetchBytes(s.keys[i].Value)
-	}
-}
-
-// addTask makes a ready task of a dependency of group, unless another task makes it redundant.
-func (v *Evaluator) addTask(d *wire.Dependency, group int32) {
-	s := v.useSlot(d.Slot)
-	partIndex := v.getOrCreatePart(s, v.getOrCreateAttempt(s, d.ID), group)
-	previous := &s.tasks[s.parts[partIndex].task]
-	if previous.stage >= stageDerived {
+// addTask makes a ready task of a dependency of group in s, unless its part is derived or has a task that waits for no more than it would.
+func (v *Evaluator) addTask(s *slot, d *wire.Dependency, group uint16) {
+	_, own := v.getOrCreatePart(s, d.ID, group)
+	if own.isDerived {
 		return
 	}
+	previous := &s.tasks[own.task]
 	start := len(s.predecessors)
 	s.appendPredecessors(d)
-	if remaining := s.predecessors[previous.predecessorStart:previous.predecessorEnd]; previous.stage != stageDropped &&
+	if remaining := s.predecessors[previous.predecessorStart:previous.predecessorEnd]; previous.stage == stageWaiting &&
 		slices.Equal(remaining, s.predecessors[max(len(s.predecessors)-len(remaining), start):]) {
 		s.predecessors = s.predecessors[:start]
 		return
 	}
 	t, size := arena.AppendZero(&s.tasks), taskBytes+len(d.Program)+len(d.Keys)*keyBytes+(len(s.predecessors)-start)*predecessorBytes
-	t.id, t.program, t.writeVersion, t.part = d.ID, d.Program, d.WriteVersion, partIndex
-	t.isReported, t.omitsValues, t.isExcluded = d.Reported, d.OmitsValues, d.Excluded
+	t.id, t.program, t.writeVersion, t.group = d.ID, d.Program, d.WriteVersion, group
+	t.stage, t.isReported, t.omitsValues, t.isExcluded = stageWaiting, d.Reported, d.OmitsValues, d.Excluded
 	t.predecessorStart, t.predecessorEnd, t.keyStart = int32(start), int32(len(s.predecessors)), int32(len(s.keys))
 	for i := range d.Keys {
 		s.keys, size = append(s.keys, d.Keys[i].State), size+len(d.Keys[i].State.Value)
 	}
-	t.keyEnd, s.parts[partIndex].task = int32(len(s.keys)), int32(len(s.tasks)-1)
+	t.keyEnd, own.task = int32(len(s.keys)), int32(len(s.tasks)-1)
 	v.addSize(s, size)
 	v.scheduleTask(s, int32(len(s.tasks)-1))
 }
@@ -101,39 +90,40 @@ func (s *slot) appendPredecessors(d *wire.Dependency) {
 
 // runTask derives a ready task, or makes it wait.
 func (v *Evaluator) runTask(s *slot, index int32) {
-	s.countUse(v.context.Now)
 	t := &s.tasks[index]
-	own := &s.parts[t.part]
-	if t.stage = stageDropped; s.tasks[own.task].stage >= stageDerived || v.isOverLimit() {
+	if t.stage != stageWaiting { // See waiter.
 		return
 	}
-	s.prefetchTask(t)
-	if !v.collectState(s, index, own.group) {
-		t.stage = stageWaiting
+	if s.findPart(s.findAttempt(t.id), t.group).isDerived || v.isOverLimit() {
+		t.stage = stageDropped
+		return
+	}
+	if !v.collectState(s, index) {
 		return
 	}
 	if !v.decodeProgram(s, t) { // The replicas send their own reports.
+		t.stage = stageDropped
 		return
 	}
-	a := s.findAttempt(t.id)
-	t.stage, own.task, a.participantCount = stageDerived, index, uint16(len(v.program.Groups))
-	if own.report == nil {
-		v.storeReport(s, a, own, v.deriveReport(s, t, int(own.group)))
+	a, own := v.getOrCreatePart(s, t.id, t.group)
+	t.stage, own.task, own.isDerived, a.participantCount, s.usedAt = stageDerived, index, true, uint16(len(v.program.Groups)), v.context.Now
+	if own.report == 0 {
+		v.storeReport(s, a, own, v.deriveReport(s, t))
 	}
 	if a.firstWaiter != 0 && (a.hasAllReports() || t.isExcluded) {
 		v.removeWaiters(s, a, v.scheduleTask)
 	}
 }
 
-// collectState completes the keys of a task of group and returns true if all attempts ahead of it are finished. It waits for
+// collectState completes the keys of a task and returns true if all attempts ahead of it are finished. It waits for
 // the oldest first, because the evaluator forgets an attempt once the region has executed its slot.
-func (v *Evaluator) collectState(s *slot, index, group int32) bool {
+func (v *Evaluator) collectState(s *slot, index int32) bool {
 	for t := &s.tasks[index]; t.predecessorStart < t.predecessorEnd; t.predecessorStart++ {
 		p := &s.predecessors[t.predecessorStart]
 		awaited := v.useSlot(p.Slot)
-		a := v.getOrCreateAttempt(awaited, p.ID)
-		ahead := &awaited.tasks[awaited.parts[awaited.findPart(a, group)].task]
-		if !v.finishTask(awaited, a, ahead) {
+		a, part := v.getOrCreatePart(awaited, p.ID, t.group)
+		ahead := &awaited.tasks[part.task]
+		if !part.isDerived || !v.finishTask(awaited, a, ahead) {
 			v.addWaiter(awaited, a, s, index)
 			return false
 		}
@@ -159,8 +149,8 @@ func (v *Evaluator) decodeProgram(s *slot, t *task) bool {
 
 func (v *Evaluator) storesResult() bool { return v.program.Participant == 0 && !v.program.ReadOnly }
 
-// deriveReport returns the report of group for t, whose program is decoded, and sends it unless the replica has.
-func (v *Evaluator) deriveReport(s *slot, t *task, group int) txn.Report {
+// deriveReport returns the report of t, whose program is decoded, and sends it unless the replica has.
+func (v *Evaluator) deriveReport(s *slot, t *task) txn.Report {
 	report := txn.ExcludedReport
 	switch {
 	case t.omitsValues || t.isExcluded:
@@ -174,33 +164,24 @@ func (v *Evaluator) deriveReport(s *slot, t *task, group int) txn.Report {
 		report = v.evaluation.BuildReport(&v.program, &input)
 	}
 	if !t.isReported && !t.isExcluded {
-		v.broadcastReport(wire.Report{Ref: wire.Ref{Slot: s.number, ID: t.id}, Group: group, Data: report})
+		v.broadcastReport(wire.Report{Ref: wire.Ref{Slot: s.number, ID: t.id}, Group: int(t.group), Data: report})
 	}
 	return report
 }
 
-// finishTask advances t, a task of a, to stageFinished if it can, and reports whether it is there.
+// finishTask advances t, a derived task of a, to stageFinished if it can, and reports whether it is there.
 func (v *Evaluator) finishTask(s *slot, a *attempt, t *task) bool {
-	if t.stage != stageDerived {
-		return t.stage == stageFinished
-	}
-	if !t.isExcluded { // Otherwise no other report matters.
-		if !a.hasAllReports() {
-			return false
-		}
-		s.prefetchTask(t)
-		for index := a.firstPart; index != 0; index = s.parts[index].next {
-			cpucache.PrefetchBytes(s.parts[index].report)
-		}
-		if !v.decodeProgram(s, t) {
+	if t.stage != stageFinished && !t.isExcluded { // No other report matters to an excluded task.
+		if !a.hasAllReports() || !v.decodeProgram(s, t) {
 			return false
 		}
 		v.reports = v.reports[:0]
 		for _, group := range v.program.Groups {
-			report := s.parts[s.findPart(a, int32(group))].report
-			if v.reports = append(v.reports, report); report == nil {
+			p := s.findPart(a, group)
+			if p == nil || p.report == 0 {
 				return false
 			}
+			v.reports = append(v.reports, s.reports[p.report])
 		}
 		if !v.program.ReadOnly {
 			v.applyEffects(s, t)
