@@ -39,6 +39,7 @@ type trade struct {
 	*request
 	arrivalTime, resultTime        time.Duration // resultTime is 0 without a result.
 	attemptCount, outstandingCount int
+	isResultCopied                 bool
 }
 
 func (s *script) newExchangeClient(region int, rate float64) *exchangeClient {
@@ -102,7 +103,7 @@ func (c *exchangeClient) chooseNode(firstIndex int) *host {
 
 func (c *exchangeClient) sendTrade(sent *trade, h *host, isHedge bool) {
 	group, current := c.layout.GetGroup(h.id), &call{request: sent.request, hedge: isHedge, timeout: clientTimeout}
-	current.acceptsCopy = isHedge && slices.ContainsFunc(sent.calls, func(earlier *call) bool { return earlier.isResultCopied })
+	current.acceptsCopy = isHedge && sent.isResultCopied
 	current.onReply = func() { c.scheduleAction(0, func() { c.handleReply(sent, current.reply) }) }
 	sent.outstandingCount++
 	c.unacknowledged[group] = append(c.unacknowledged[group], c.sendCall(h, current))
@@ -112,7 +113,7 @@ func (c *exchangeClient) sendTrade(sent *trade, h *host, isHedge bool) {
 			return
 		}
 		dueTime := current.dueTime
-		if sent.IsReadOnly() && !current.isResultCopied {
+		if sent.isResultCopied = current.isResultCopied; sent.IsReadOnly() && !sent.isResultCopied {
 			dueTime = 0
 		}
 		if standby := c.chooseNode(group + 1); c.now >= dueTime && c.getLag(h) >= clientHedgeLag && c.getLag(standby) < clientAvoidLag {
