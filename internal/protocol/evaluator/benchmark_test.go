@@ -26,9 +26,9 @@ const (
 // fullSize is 0.8 s at 180,000 trades/s, of which 9,000 are those of the hot accounts.
 var fullSize = workload{layout: protocoltest.NewLayout(5, 22), slotCount: 400, attemptsPerSlot: 360, accountCount: 300_000, initialBalance: 1_000_000, hotFraction: 0.05}
 
-// listSharedParts returns the parts of fullSize that are blocked or block another.
-func listSharedParts() []*attemptPart {
-	parts, isShared := generateHistory(fullSize, rand.New(rand.NewPCG(1, 1))), map[*attemptPart]bool{}
+// listSharedParts returns those of parts that are blocked or block another.
+func listSharedParts(parts []*attemptPart) []*attemptPart {
+	isShared := map[*attemptPart]bool{}
 	for _, p := range parts {
 		for _, blocker := range p.blockers {
 			if blocker.ref.Slot > p.ref.Slot-unresolvedSlotCount {
@@ -36,7 +36,7 @@ func listSharedParts() []*attemptPart {
 			}
 		}
 	}
-	return slices.DeleteFunc(parts, func(p *attemptPart) bool { return !isShared[p] })
+	return slices.DeleteFunc(slices.Clone(parts), func(p *attemptPart) bool { return !isShared[p] })
 }
 
 // feedVariant is a way in which the shared parts reach the evaluator.
@@ -46,6 +46,8 @@ type feedVariant struct {
 	hasBacklog bool
 	// sourceCount regions send each entry. Each replica lags by up to maxLagSteps, so one step uses that many slots sparsely.
 	sourceCount, maxLagSteps int
+	// hasCopies adds the report of every part that is not shared, as a substitute copies it. Few tasks need them.
+	hasCopies bool
 }
 
 // feed holds the inputs of each step.
@@ -59,7 +61,9 @@ type feed struct {
 
 func newFeed(variant feedVariant) *feed {
 	const maxDelaySteps, sourceDelaySteps = 8, 5
-	layout, random, parts := fullSize.layout, rand.New(rand.NewPCG(2, 2)), listSharedParts()
+	layout, random := fullSize.layout, rand.New(rand.NewPCG(1, 1))
+	history := generateHistory(fullSize, random)
+	parts := listSharedParts(history)
 	type messageData struct{ dependencies, reports []byte }
 	f := &feed{steps: make([][]protocol.Envelope, fullSize.slotCount*stepsPerSlot+2*maxDelaySteps+variant.sourceCount*sourceDelaySteps+variant.maxLagSteps)}
 	data := make([][]messageData, len(f.steps))
@@ -101,7 +105,13 @@ func newFeed(variant feedVariant) *feed {
 			}
 		}
 	}
-	for _, p := range parts {
+	for _, p := range history {
+		if variant.hasCopies && !isShared[p] {
+			node := layout.GetNode(1, p.group)
+			own := &data[int(p.ref.Slot-startSlot)*stepsPerSlot+lagSteps[node]][node]
+			own.reports = wire.AppendReport(own.reports, wire.Report{Ref: p.ref, Group: p.group, Data: p.report})
+			f.reportCount++
+		}
 		if isDerived[p] && !isForwarded[p] && len(p.siblings) > 1 {
 			f.requiredCount++
 		}
@@ -144,7 +154,10 @@ func cloneInputs(inputs []protocol.Envelope) []protocol.Envelope {
 // So do the metrics of the release, which are those of the steps that follow the delayed report without a pause.
 func BenchmarkFeed(b *testing.B) {
 	getFeed := protocoltest.MemoizeFunction(newFeed)
-	for _, variant := range []feedVariant{{"steady", false, 1, 0}, {"backlog", true, 1, 0}, {"duplicates", false, 3, 0}, {"episode", false, 3, 300}} {
+	for _, variant := range []feedVariant{
+		{name: "steady", sourceCount: 1}, {name: "backlog", sourceCount: 1, hasBacklog: true}, {name: "duplicates", sourceCount: 3},
+		{name: "lags", sourceCount: 3, maxLagSteps: 300}, {name: "copies", sourceCount: 3, maxLagSteps: 300, hasCopies: true},
+	} {
 		for _, cache := range []struct {
 			name         string
 			evictedBytes int

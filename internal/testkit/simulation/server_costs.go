@@ -51,8 +51,8 @@ var measuredCosts = serverCosts{
 		stepWork: 35 * microsecond, messageWork: 700 * nanosecond, callWork: 6 * microsecond, attemptWork: 8 * microsecond, effectWork: 4 * microsecond,
 		pullWork: microsecond, receivedReportWork: 600 * nanosecond, sentReportWork: 200 * nanosecond, sentDependencyWork: 2500 * nanosecond,
 	},
-	protocol.RoleEvaluator: {
-		stepWork: 20 * microsecond, messageWork: 500 * nanosecond, receivedDependencyWork: 5500 * nanosecond, receivedReportWork: 800 * nanosecond, sentReportWork: 200 * nanosecond,
+	protocol.RoleEvaluator: { // Scaled by the benchmark of journal/evaluator-cost.md. A sent report includes its derivation.
+		stepWork: 20 * microsecond, messageWork: 500 * nanosecond, receivedDependencyWork: 1500 * nanosecond, receivedReportWork: 300 * nanosecond, sentReportWork: 1900 * nanosecond,
 	},
 }
 
