@@ -39,7 +39,7 @@ var (
 	profileDirectory   = flag.String("profile-directory", "", "`directory` for a CPU profile of each case of BenchmarkExecution")
 )
 
-const stallSlotInterval, stalledSlotCount = 250, 150
+const stallSlotInterval, stalledSlotCount, substituteSlotCount = 250, 150, 40
 
 // executionCase is a load of one replica. Unless isPaced, all slots are a backlog.
 type executionCase struct {
@@ -50,7 +50,8 @@ type executionCase struct {
 	isPaced                bool
 	// Each group sends its reports every reportTickCount ticks, or in every tick if that is 0.
 	reportTickCount int
-	// hasStalls delays the reports of one slot in stallSlotInterval by stalledSlotCount slots.
+	// hasStalls delays the reports of one slot in stallSlotInterval by stalledSlotCount slots. Half of the
+	// groups also have two substitutes, whose copies follow after substituteSlotCount slots.
 	hasStalls bool
 }
 
@@ -105,6 +106,14 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+// populateHeap makes byteCount further bytes of the heap resident, as they are in a server after its first collection.
+func populateHeap(byteCount int) {
+	chunk := make([]byte, byteCount)
+	hugepage.Populate(chunk)
+	runtime.KeepAlive(chunk)
+	runtime.GC()
+}
+
 func measureExecution(b *testing.B, test executionCase) {
 	w := newTradeWorkload(b, protocoltest.NewLayout(1, test.groupCount), test.hotFraction)
 	d := openBenchmarkDriver(b, test.groupCount, w.group)
@@ -122,6 +131,7 @@ func measureExecution(b *testing.B, test executionCase) {
 	runtime.ReadMemStats(&memory)
 	runtimeBytes := budget.NewTable(*benchmarkMemoryMiB).RuntimeBytes
 	defer debug.SetGCPercent(debug.SetGCPercent(int(100 * runtimeBytes / 2 / int64(memory.HeapAlloc))))
+	populateHeap(int(runtimeBytes / 2))
 
 	r, err := newReplica(d, &node.Status{Trusted: true})
 	require.NoError(b, err)
@@ -207,6 +217,10 @@ func feedSlots(b *testing.B, r *replica, slots []tradeSlot, test executionCase) 
 		for ; reportedCount < deliveredCount; reportedCount++ {
 			if !test.hasStalls || reportedCount%stallSlotInterval != 0 || reportedCount+stalledSlotCount >= len(slots) {
 				postReports(&slots[reportedCount], 1)
+			}
+			if late := reportedCount - substituteSlotCount; test.hasStalls && late > 0 && late%stallSlotInterval != 0 {
+				postReports(&slots[late], 1)
+				postReports(&slots[late], 1)
 			}
 			if test.hasStalls && reportedCount%stallSlotInterval == stalledSlotCount {
 				postReports(&slots[reportedCount-stalledSlotCount], 1)
