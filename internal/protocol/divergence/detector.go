@@ -26,6 +26,8 @@ const (
 	upgradePeriod = 5 * time.Second
 	// retention is how long a window awaits the digests of replicas that are behind.
 	retention = time.Minute
+	// dropInterval is the period of the search for expired windows, which misses the cache at each of about 470.
+	dropInterval = 2 * time.Second
 	// maxWindowCount bounds the windows without deferred attempts, of which the oldest are dropped. It is above retention's.
 	maxWindowCount = 1024
 )
@@ -47,7 +49,7 @@ type Detector struct {
 	recent                  []*window // Those whose own digest may still be sent.
 	maxIndependence         wire.Independence
 	timer                   protocol.Timer
-	sentAt                  time.Duration
+	sentAt, droppedAt       time.Duration
 	sum                     runningSum
 	firstUnconfirmedWindow  uint64 // See GetConfirmedSlot.
 	judgement
@@ -233,6 +235,10 @@ func (d *Detector) sendDigests() {
 // dropWindows keeps every window to which this replica may still add an attempt.
 func (d *Detector) dropWindows() {
 	excessCount := len(d.windows) - len(d.deferred) - maxWindowCount
+	if excessCount <= 0 && d.context.Now-d.droppedAt < dropInterval {
+		return
+	}
+	d.droppedAt = d.context.Now
 	isExpired := func(w *window) bool { return excessCount > 0 || d.context.Now-w.createdAt > retention }
 	d.differences = slices.DeleteFunc(d.differences, func(known difference) bool { return d.context.Now-known.seenAt > retention })
 	var previous *window
