@@ -96,8 +96,15 @@ func (e *Executor) collectSlots() {
 		return
 	}
 	next, slots := e.writer.getNextWrite(), e.slots.getRange(w.collected, through)
+	// The outputs of a step wait for its end, so the slots that a stalled chain has held back take several steps.
+	remainingCount := e.phases.limitStep(e.tuning.StepAttempts)
 	for index, s := range slots {
-		if s.unresolvedCount > 0 {
+		if remainingCount <= 0 && index > 0 {
+			through, slots = slots[index-1].slot, slots[:index]
+			e.context.WakeAt(e.context.Now)
+			break
+		}
+		if remainingCount -= len(s.ids); s.unresolvedCount > 0 {
 			e.deferUnresolvedTasks(s)
 		} else if s.memory != nil {
 			next.memory = append(next.memory, s.memory)
