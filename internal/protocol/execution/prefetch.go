@@ -19,18 +19,28 @@ const (
 
 // prefetchTasks is called with each index of a pass over tasks. It prefetches a group of them at a time,
 // with one loop for each level of pointers.
-func prefetchTasks(tasks []*task, index int) {
+func (e *Executor) prefetchTasks(tasks []*task, index int) {
 	group := getPrefetchGroup(tasks, index)
 	prefetchKeys(group)
 	for _, t := range group {
-		cpucache.PrefetchSlice(t.reports)
 		cpucache.PrefetchSlice(t.program.Keys)
-		cpucache.PrefetchSlice(t.program.Groups)
-		cpucache.PrefetchBytes(t.body)
+		if t.prefetchParticipants(); t.missingCount == 0 {
+			cpucache.PrefetchBytes(t.body)
+		}
 	}
 	for _, t := range group {
-		t.prefetchOverlay()
-		t.prefetchData()
+		if t.prefetchOverlay(); t.missingCount == 0 {
+			t.prefetchData()
+			e.prefetchResolution(t)
+		}
+	}
+}
+
+// prefetchResolution prefetches what the resolution of t writes outside the task and its partitions.
+func (e *Executor) prefetchResolution(t *task) {
+	cpucache.PrefetchObject(t.getAnswer())
+	for i, writes := 0, &e.localReads.lastWrites; i < len(t.links) && writes.cells != nil; i++ {
+		cpucache.PrefetchObject(&writes.cells[t.links[i].hash>>writes.shift])
 	}
 }
 
@@ -48,7 +58,7 @@ func prefetchEffects(tasks []*task, index int) {
 }
 
 // prefetchOutputs is prefetchTasks for the messages and the queues of tasks that another core has evaluated.
-func prefetchOutputs(tasks []*task, outcomes []outcome, index int) {
+func (e *Executor) prefetchOutputs(tasks []*task, outcomes []outcome, index int) {
 	group := getPrefetchGroup(tasks, index)
 	for i, t := range group {
 		cpucache.PrefetchObject(t)
@@ -58,10 +68,9 @@ func prefetchOutputs(tasks []*task, outcomes []outcome, index int) {
 		cpucache.PrefetchSlice(t.links)
 		cpucache.PrefetchSlice(t.reports)
 		cpucache.PrefetchSlice(t.program.Groups)
-		cpucache.PrefetchObject(t.getAnswer())
 	}
 	for _, t := range group {
-		if len(t.reports) > 1 && t.stage == stageQueued {
+		if e.prefetchResolution(t); len(t.reports) > 1 && t.stage == stageQueued {
 			cpucache.PrefetchBytes(t.reports[t.program.Participant])
 		}
 		for i := range t.links {

@@ -86,7 +86,7 @@ func (e *Executor) runTasks() {
 			e.runForkedRound(round, partCount)
 		} else {
 			for index, t := range round {
-				prefetchTasks(round, index)
+				e.prefetchTasks(round, index)
 				e.advanceTask(t, outcome{})
 			}
 		}
@@ -103,12 +103,12 @@ func (e *Executor) runForkedRound(round []*task, partCount int) {
 	e.phases.runRanges(partCount, len(round), func(partIndex, start, end int) {
 		evaluator, tasks := &e.phases.parts[partIndex].evaluator, round[start:end]
 		for index, t := range tasks {
-			prefetchTasks(tasks, index)
+			e.prefetchTasks(tasks, index)
 			outcomes[start+index] = evaluator.advanceSmallTask(t)
 		}
 	})
 	for index, t := range round {
-		prefetchOutputs(round, outcomes, index)
+		e.prefetchOutputs(round, outcomes, index)
 		e.advanceTask(t, outcomes[index])
 	}
 	clear(outcomes)
