@@ -12,7 +12,18 @@ import (
 const maxWorkerCount = 8
 
 // getWorkerCount leaves a quarter of the cores to the goroutines on the path of a vote, and to the store.
-func getWorkerCount() int { return min(runtime.GOMAXPROCS(0)*3/4, maxWorkerCount) }
+func getWorkerCount() int {
+	return min(max((runtime.GOMAXPROCS(0)-int(extraProcessorCount.Load()))*3/4, 1), maxWorkerCount)
+}
+
+// extraProcessorCount is the part of GOMAXPROCS that has no core.
+var extraProcessorCount atomic.Int64
+
+// AddProcessors raises GOMAXPROCS by count, for goroutines that keep a processor while they block. RunParts gets no further workers.
+func AddProcessors(count int) {
+	extraProcessorCount.Add(int64(count))
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + count)
+}
 
 const (
 	// A part takes movedDataPercent of the time that it would on the core whose cache has its data.

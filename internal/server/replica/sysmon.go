@@ -6,6 +6,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/server/host"
 	"github.com/forestamp/forestamp/internal/server/hrtimer"
+	"github.com/forestamp/forestamp/internal/server/parallel"
 )
 
 // The Go runtime's monitor thread, sysmon, sleeps while all processors are idle. The next system
@@ -25,7 +26,7 @@ const (
 
 // ThrottleSysmon holds a processor while the node is busy, until the server stops.
 func (d *Driver) ThrottleSysmon() {
-	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + reservedProcessorCount)
+	parallel.AddProcessors(reservedProcessorCount)
 	for host.SleepContext(d.Context, host.PollInterval) {
 		for r := d.replica.Load(); r != nil && !r.stopping.Load() && r.pacer.isBusy.Load() && !r.slowReads.isOftenSlow(); runtime.Gosched() {
 			hrtimer.SleepInSystemCall(processorHoldDuration)
