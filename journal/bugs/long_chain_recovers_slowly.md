@@ -19,4 +19,11 @@ took 2,063 hops instead of 334.
 
 **Tried.** Denying deferred slots the longer window of hot partitions gave 6.3 s. With four times the trades and the memory it gave 48 s instead of 10 s, so it was dropped.
 
-**Test.** `simulation.TestSmallQueuesDoNotDelayTheRecoveryOfAChain` is expected to fail.
+**Reduced** by the [evaluator's new storage](../evaluator-cost.md), presumably because a repeated task takes no memory there. The delay remains with less memory.
+
+| Queues | 64 MiB | 4 MiB | 2 MiB | 1 MiB | 512 KiB |
+| --- | --- | --- | --- | --- | --- |
+| Before, one seed | 0.85 s | 1.6 s | 7.9 s | 9.0 s | 11.0 s |
+| After, three seeds | 0.94 to 0.99 s | 1.4 to 1.6 s | 1.3 to 2.7 s | 4.5 to 5.1 s | 8.1 to 8.3 s |
+
+**Test.** `simulation.TestSmallQueuesDoNotDelayTheRecoveryOfAChain` is expected to fail. It requires both 2 MiB and 1 MiB to take at most twice as long as 64 MiB.

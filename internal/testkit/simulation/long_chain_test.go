@@ -50,8 +50,12 @@ func measureChainRecovery(t *testing.T, queueBytes int) (recoveryTime time.Durat
 func TestSmallQueuesDoNotDelayTheRecoveryOfAChain(t *testing.T) {
 	t.Parallel()
 	var violation error
-	if largeQueueTime, smallQueueTime := measureChainRecovery(t, 64<<20), measureChainRecovery(t, 2<<20); smallQueueTime > 2*largeQueueTime {
-		violation = fmt.Errorf("the chain resolved in %v with 2 MiB of queues and in %v with 64 MiB", smallQueueTime, largeQueueTime)
+	largeQueueTime := measureChainRecovery(t, 64<<20)
+	for _, queueMiB := range []int{2, 1} {
+		if smallQueueTime := measureChainRecovery(t, queueMiB<<20); smallQueueTime > 2*largeQueueTime {
+			violation = fmt.Errorf("the chain resolved in %v with %d MiB of queues and in %v with 64 MiB", smallQueueTime, queueMiB, largeQueueTime)
+			break
+		}
 	}
 	knownbug.ExpectFailure(t, "long_chain_recovers_slowly", violation)
 }
