@@ -162,6 +162,10 @@ type LogFloor state.Slot
 // UndecidedSlot, from RoleOrdering to RoleNetwork, is the next slot that has a batch or closes when idle.
 type UndecidedSlot state.Slot
 
+// InputWatermark, from RoleNetwork to RoleOrdering, is the monotonic time up to which the frames that were due at this node
+// have arrived, or 0 if it receives too few to know that. It holds until the next one.
+type InputWatermark time.Duration
+
 // Prefetch, from RoleOrdering to the driver, lists keys that execution will read once
 // their slot is decided.
 type Prefetch struct{ Keys []string }

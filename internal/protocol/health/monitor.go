@@ -60,6 +60,7 @@ type Monitor struct {
 	paths        []groupPaths                           // By group.
 	headrooms    [topology.MaxRegionCount]time.Duration // See GetHeadroom.
 	longestDelay time.Duration
+	watermark    inputWatermark
 
 	progress                   wire.Progress
 	undecidedSlot              protocol.UndecidedSlot
@@ -267,6 +268,7 @@ func (m *Monitor) Poll(send SendFunc) {
 	}
 	m.isStarvationNew = false
 	m.sendCongestion(send)
+	m.postWatermark()
 	c.WakeAt(min(m.updatedAt+localInterval, m.groupSentAt+groupInterval))
 }
 

@@ -21,7 +21,10 @@
 //
 // A batch takes two routes that share no relay. The second begins with one local frame, which leaves first, so a coordinator that pauses
 // cannot leave some replicas with the batch and others without. While fewer than two columns to a replica are healthy, the batch also goes
-// there directly. A local relay that does not acknowledge a batch within about 4 ms is replaced by the next one.
+// there directly. A local relay that does not acknowledge a batch within about 4 ms is replaced by another.
+//
+// A busy node whose machine has recently stalled begins both routes with a local relay, if there are four groups or more. The relays drop a batch
+// that such a stall has delayed too much, so it reaches all replicas in time or none. In a smaller cluster one neighbor broadcasts it; see handover.go.
 //
 // # Frames
 //

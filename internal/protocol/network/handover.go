@@ -39,7 +39,7 @@ type handover struct {
 func (n *Network) sendBatch(group int, batch *wire.Batch) {
 	c, h := n.context, &n.handovers
 	n.monitor.MarkActive()
-	for relay, count := c.Self, 0; count < c.Layout.CountActiveGroups() && n.monitor.MayStall(); count++ {
+	for relay, count := c.Self, 0; count < c.Layout.CountActiveGroups() && n.monitor.MayStall() && !n.avoidsOwnColumn(batch); count++ {
 		if relay = c.Layout.GetStandby(relay); relay != c.Self && c.View.Health[relay] == wire.Healthy && (relay != h.overdueRelay || c.Now >= h.overdueUntil) {
 			n.outbox.addForward(relay, protocol.RouteUrgent, &wire.Forward{From: c.Self, Column: c.Layout.GetGroup(relay), Group: group, Message: batch})
 			timeout := handoverTimeout + n.tuning.GetLocalInterval(c.Layout) + c.View.RoundTrips[c.Region]

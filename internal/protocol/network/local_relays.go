@@ -15,6 +15,13 @@ import (
 // relayTimeout, plus the pacing of local frames and their round trip, is the wait for an acknowledgement: a tick at each end, and a late one.
 const relayTimeout = 3 * time.Millisecond
 
+const (
+	// minRelayingGroupCount leaves a third local relay, for one that is overdue.
+	minRelayingGroupCount = 4
+	// maxRelayRoundTrip is the local round trip up to which the margin of a batch covers the hop to a relay.
+	maxRelayRoundTrip = 10 * time.Millisecond
+)
+
 // localRelays holds the unacknowledged forwards of batches to other columns, for at most the timeout.
 type localRelays struct {
 	pending []relayedBatch // Oldest first.
@@ -43,6 +50,32 @@ func (n *Network) needsRelayAck(forward *wire.Forward) bool {
 	return isBatch && !batch.IsBulk && !isLargeBatch(batch) && forward.Regions != 0 && n.context.Layout.CountActiveGroups() > 2
 }
 
+// isLocalRelay reports whether this node acknowledges forward, which the node from has sent to it.
+func (n *Network) isLocalRelay(from topology.NodeID, forward *wire.Forward) bool {
+	c := n.context
+	return forward.Column == c.Group && c.Layout.GetRegion(from) == c.Region && n.needsRelayAck(forward)
+}
+
+// avoidsOwnColumn reports whether both routes of batch begin with a local relay. A stall of the sender would delay
+// every route, and make the batch late at the far replicas only. The relays see that delay, and drop the batch instead.
+func (n *Network) avoidsOwnColumn(batch *wire.Batch) bool {
+	c := n.context
+	return n.monitor.IsStallProne() && mayRelayDrop(batch) && c.Layout.CountActiveGroups() >= minRelayingGroupCount && c.View.RoundTrips[c.Region] <= maxRelayRoundTrip
+}
+
+// mayRelayDrop excludes batches whose transfer takes long, and retries, which a slow local link would otherwise exhaust.
+func mayRelayDrop(batch *wire.Batch) bool {
+	return !batch.IsRetry && !batch.IsBulk && !isLargeBatch(batch)
+}
+
+// dropDelayedForward reports whether a stall of its sender has left too little time for the remaining hops of the batch in forward.
+// A relay passes on a batch that it has delayed itself, because the other route is probably on time.
+func (n *Network) dropDelayedForward(forward *wire.Forward, senderDelay time.Duration) bool {
+	batch := forward.Message.(*wire.Batch)
+	minHeadroom := n.monitor.GetLongestDelay() + n.tuning.GetLocalInterval(n.context.Layout) + relayTimeout
+	return senderDelay > relayTimeout && mayRelayDrop(batch) && n.dropLateBatch(forward.From, batch, minHeadroom)
+}
+
 // watchForward follows the sending of forward to another column.
 func (n *Network) watchForward(forward *wire.Forward) {
 	if c, r := n.context, &n.localRelays; c.Now >= r.overdueUntil && n.needsRelayAck(forward) {
@@ -64,7 +97,7 @@ func (r *localRelays) handleAck(column int, ack *wire.HandoverAck) {
 	r.pending = slices.Delete(r.pending, keptCount, count)
 }
 
-// pollLocalRelays sends the forwards of an overdue relay to the next healthy one.
+// pollLocalRelays sends the forwards of an overdue relay to a healthy one. It searches backwards, because the other route takes one of the next columns.
 func (n *Network) pollLocalRelays() {
 	c, r := n.context, &n.localRelays
 	if len(r.pending) == 0 {
@@ -74,15 +107,16 @@ func (n *Network) pollLocalRelays() {
 		c.WakeAt(r.pending[0].deadline)
 		return
 	}
-	overdue := c.GetLocalReplica(r.pending[0].forward.Column)
-	for relay, count := overdue, 1; count < c.Layout.CountActiveGroups(); count++ {
-		if relay = c.Layout.GetStandby(relay); relay == c.Self || relay == overdue || c.View.Health[relay] != wire.Healthy {
+	overdueColumn := r.pending[0].forward.Column
+	for distance := c.Layout.GroupCount - 1; distance > 0; distance-- {
+		column := (c.Group + distance) % c.Layout.GroupCount
+		if column == overdueColumn || !c.Layout.IsGroupActive(column) || c.View.Health[c.GetLocalReplica(column)] != wire.Healthy {
 			continue
 		}
-		r.overdueColumn, r.overdueUntil = c.Layout.GetGroup(overdue), c.Now+relayPenalty
+		r.overdueColumn, r.overdueUntil = overdueColumn, c.Now+relayPenalty
 		for i := range r.pending {
 			if forward := &r.pending[i].forward; forward.Column == r.overdueColumn {
-				forward.Column = c.Layout.GetGroup(relay)
+				forward.Column = column
 				n.startForward(forward, protocol.RouteUrgent)
 			}
 		}

@@ -120,6 +120,7 @@ func (n *Network) receiveFrame(from topology.NodeID, received *protocol.Frame) {
 		return
 	}
 	n.monitor.ObserveFrame(from, frame.SendTime, received)
+	senderDelay := n.monitor.AdvanceWatermark(from, frame.SendTime)
 	if n.monitor.NeedsPadding() && n.context.View.Health[from] < wire.Inactive && frame.SendTime != 0 {
 		n.outbox.schedulePadding(len(received.Data))
 	}
@@ -157,14 +158,17 @@ func (n *Network) receiveFrame(from topology.NodeID, received *protocol.Frame) {
 			n.localRelays.handleAck(n.context.Layout.GetGroup(from), message)
 		case *wire.Padding:
 		case *wire.Forward:
-			if n.relayMessage(message, size); message.Column == n.context.Group && n.needsRelayAck(message) {
-				relayed = message
+			if n.isLocalRelay(from, message) {
+				if relayed = message; n.dropDelayedForward(message, senderDelay) {
+					continue
+				}
 			}
+			n.relayMessage(message, size)
 		default:
 			n.deliverMessage(from, message, size)
 		}
 	}
-	if relayed != nil && n.context.Layout.GetRegion(from) == n.context.Region {
+	if relayed != nil {
 		n.acknowledgeForward(from, relayed)
 	}
 }

@@ -21,7 +21,7 @@ func (n *Network) chooseColumn(to topology.NodeID, preferred, excluded, avoided 
 	}
 	next := c.Group
 	// The message may stand in for this group's replica in that region, which is not yet known to be slow.
-	if region != c.Region && preferred != c.Group && n.monitor.IsColumnIntact(preferred, to) {
+	if preferred != c.Group && (region == c.Region || n.monitor.IsColumnIntact(preferred, to)) {
 		next++
 	}
 	for i := -1; i < c.Layout.GroupCount && bestHealth != wire.Healthy; i++ {
@@ -116,7 +116,10 @@ func (n *Network) broadcastBatch(from topology.NodeID, group int, batch *wire.Ba
 	var buffer [2 * topology.MaxRegionCount]wire.Forward
 	// Only a healthy second route makes it harmless to pause with the batch in a buffer.
 	forwards, ownRoute := buffer[:0], protocol.RouteLazy
-	overdueColumn := n.localRelays.getOverdueColumn(c.Now)
+	overdueColumn, preferred := n.localRelays.getOverdueColumn(c.Now), c.Group
+	if hasSecondRoute && n.avoidsOwnColumn(batch) {
+		preferred = c.Layout.GetGroup(c.Layout.GetStandby(c.Self))
+	}
 	addRoute := func(column, region int) {
 		for i := range forwards {
 			if forwards[i].Column == column {
@@ -136,20 +139,20 @@ func (n *Network) broadcastBatch(from topology.NodeID, group int, batch *wire.Ba
 			sendDirectly(region)
 			continue
 		}
-		if region != c.Region {
-			first, _ = n.chooseColumn(to, c.Group, noColumn, overdueColumn)
+		if region != c.Region || preferred != c.Group {
+			first, _ = n.chooseColumn(to, preferred, noColumn, overdueColumn)
 		}
 		addRoute(first, region)
 		if usesVerifiedPaths && region != c.Region && n.isRouteBlocked(first, to) {
 			n.sendOnVerifiedPath(to, newForward(group, region))
 		}
-		second, health := n.chooseColumn(to, c.Group, first, overdueColumn)
+		second, health := n.chooseColumn(to, preferred, first, overdueColumn)
 		// With few groups, one node that is down and one that is slow leave no punctual relay. While a group
 		// has no spare replica, each batch that is late at one takes the slow path.
 		if hasSecondRoute && health != wire.Healthy && region != c.Region && group != c.Group && c.View.Health[to] < wire.Inactive {
 			sendDirectly(region)
 		}
-		if hasSecondRoute && second != noColumn && to != c.Self {
+		if hasSecondRoute && second != noColumn && (to != c.Self || first != c.Group) {
 			addRoute(second, region)
 		}
 		if to != c.Self && (!hasSecondRoute || health != wire.Healthy) {

@@ -65,6 +65,7 @@ type Replica struct {
 	arrivedWrites arrivedWrites
 	readSlot      state.Slot // Strict reads may wait for the slots up to it.
 	bulk          bulkLoad
+	watermark     protocol.InputWatermark
 }
 
 // NewReplica returns a replica that resumes after the applied slot from the
@@ -124,6 +125,8 @@ func (r *Replica) HandleInput(input *protocol.Envelope) {
 		r.bulk.recordProgress(r.context, &body.Progress)
 	case *wire.BoundRequest:
 		r.handleBoundRequest(input.Peer, body)
+	case protocol.InputWatermark:
+		r.watermark = body
 	case protocol.ContradictedRegions:
 		r.records.contradictedRegions, r.records.fetcher = body, nil
 	case membership.Attestation:

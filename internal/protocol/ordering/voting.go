@@ -17,14 +17,29 @@ const (
 	maxUndecidedInstances = 2048
 	// unsureWaitMargin is added to the expected delay of the last vote.
 	unsureWaitMargin = 30 * time.Millisecond
-	// maxUnsureWaitPhase bounds the growth of that wait.
+	// maxVoterStall is the stall of a voter that is awaited. After a longer one, a further phase would decide about as soon.
+	maxVoterStall = 75 * time.Millisecond
+	// maxUnsureWaitPhase bounds the growth of the wait for votes.
 	maxUnsureWaitPhase = 16
 	// From relayedVoteWaitPhase on, a replica waits for every vote, since peers relay those that it does not
 	// receive itself. Replicas that count different subsets of the votes could otherwise disagree in every phase.
 	relayedVoteWaitPhase = 3
 	// readCloseSlots is the period at which empty slots close up to Replica.readSlot. It is that of a busy group's batches.
 	readCloseSlots state.Slot = 2
+	// inputLagTolerance covers the usual gaps between frames, and is less than the margin of a batch.
+	inputLagTolerance = 6 * time.Millisecond
+	// maxInputLag is the lag from which the input counts as lost and no longer as late.
+	maxInputLag = 200 * time.Millisecond
 )
+
+// getInputDelay returns by how much a stall of this node's input postpones the closing of slots. A NO for the batches
+// that the stall holds back would make their decision no sooner than a missing vote, and two such votes exclude them.
+func (r *Replica) getInputDelay() time.Duration {
+	if lag := r.context.Now - time.Duration(r.watermark); r.watermark != 0 && lag < maxInputLag {
+		return max(lag-inputLagTolerance, 0)
+	}
+	return 0
+}
 
 // getClosableSlot returns the highest slot that the clock closes now.
 func (r *Replica) getClosableSlot() state.Slot {
@@ -32,7 +47,7 @@ func (r *Replica) getClosableSlot() state.Slot {
 	if !r.context.IsClockConfirmed() {
 		return r.closed
 	}
-	ended := state.GetEndedSlot(r.context.ClusterTime - view.CloseDelay)
+	ended := state.GetEndedSlot(r.context.ClusterTime - view.CloseDelay - r.getInputDelay())
 	if len(r.bodies.getRange(r.closed, ended)) == 0 {
 		ended = max(ended-ended%protocol.IdleCloseSlots, min(ended-ended%readCloseSlots, r.readSlot))
 	}
@@ -156,19 +171,20 @@ func (r *Replica) advanceInstances() {
 }
 
 // hasVoteWaitEnded reports whether no further vote of the instance's current phase is expected.
-// Otherwise it schedules a retry. A slow replica usually votes nearly on time, so it gets a short wait.
+// Otherwise it schedules a retry. A slow replica may be paused, so it gets the shortest wait.
 func (r *Replica) hasVoteWaitEnded(in *instance) bool {
 	view := r.context.View
 	index, _ := in.findPhase(in.ownPhase)
 	for region, vote := range in.phases[index].votes[:r.quorums.total] {
 		health := view.Health[r.context.GetGroupPeer(region)]
-		wait := time.Duration(min(in.ownPhase, maxUnsureWaitPhase)) * (view.GetMaxRoundTrip()/2 + unsureWaitMargin)
+		stallWait := view.RoundTrips[region]/2 + maxVoterStall
+		wait := max(time.Duration(min(in.ownPhase, maxUnsureWaitPhase))*(view.GetMaxRoundTrip()/2+unsureWaitMargin), stallWait)
 		switch {
 		case in.ownPhase >= relayedVoteWaitPhase:
 		case health >= wire.Inactive || !r.membership.IsPeerVoting(region):
 			continue
 		case health == wire.Slow:
-			wait = view.RoundTrips[region]/2 + unsureWaitMargin
+			wait = stallWait
 		}
 		if deadline := in.votedAt + wait; vote == nil && r.context.Now < deadline {
 			r.log.unsureDeadline = min(r.log.unsureDeadline, deadline)
