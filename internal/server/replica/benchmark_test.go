@@ -53,6 +53,8 @@ type executionCase struct {
 	// hasStalls delays the reports of one slot in stallSlotInterval by stalledSlotCount slots. Half of the
 	// groups also have two substitutes, whose copies follow after substituteSlotCount slots.
 	hasStalls bool
+	// lagSlotCount delays all reports of half of the groups.
+	lagSlotCount int
 }
 
 // BenchmarkExecution runs the execution role with its real driver and store, and checks the final state. The
@@ -72,6 +74,7 @@ func BenchmarkExecution(b *testing.B) {
 		{name: "full_size", groupCount: 22, slotLength: 46, batchLength: 2, hotFraction: 0.01, isPaced: true, reportTickCount: 6},
 		{name: "twice_full_size", groupCount: 22, slotLength: 110, batchLength: 2, hotFraction: 0.03, isPaced: true, reportTickCount: 6},
 		{name: "stalled_chain", groupCount: 22, slotLength: 76, batchLength: 2, hotFraction: 0.075, isPaced: true, reportTickCount: 6, hasStalls: true},
+		{name: "lagging_groups", groupCount: 22, slotLength: 76, batchLength: 2, hotFraction: 0.01, isPaced: true, reportTickCount: 6, lagSlotCount: 200},
 		{name: "hot_backlog", groupCount: 22, slotLength: 76, batchLength: 2, hotFraction: 0.075},
 	} {
 		b.Run(test.name, func(b *testing.B) {
@@ -214,7 +217,7 @@ func feedSlots(b *testing.B, r *replica, slots []tradeSlot, test executionCase) 
 			postReports(&slots[postedCount], 0)
 			r.pushEnvelopes(runner, []protocol.Envelope{{To: runner.role, Body: slots[postedCount].delivery}})
 		}
-		for ; reportedCount < deliveredCount; reportedCount++ {
+		for ; reportedCount < min(deliveredCount, dueCount-test.lagSlotCount); reportedCount++ {
 			if !test.hasStalls || reportedCount%stallSlotInterval != 0 || reportedCount+stalledSlotCount >= len(slots) {
 				postReports(&slots[reportedCount], 1)
 			}
