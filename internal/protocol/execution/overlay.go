@@ -165,7 +165,7 @@ func (o *overlay) joinLinks(links []laneLink) {
 					link.task.planLoad(key)
 				}
 			}
-			if !link.granted && link.partition.queueLength%hotQueueLength == 0 {
+			if link.partition.queueLength%hotQueueLength == 0 {
 				lane.longQueues = append(lane.longQueues, link.partition)
 			}
 		}

@@ -222,16 +222,16 @@ func prefetchHead(t *task) {
 	cpucache.PrefetchPrefix(t, unsafe.Offsetof(t.program)+unsafe.Offsetof(t.program.ReadOnly)+1)
 }
 
-// prefetchUnresolvedTasks is called with each index of a search of s. It prefetches the queue positions and the reports of a group of tasks at a time.
-func (s *slotState) prefetchUnresolvedTasks(start int) {
+// prefetchTasksBefore is called with each index of a search of s. It prefetches the queue positions and the reports of a group of tasks at a time.
+func (s *slotState) prefetchTasksBefore(limit stage, start int) {
 	group := getPrefetchGroup(s.tasks, start)
 	for i, t := range group {
-		if !s.isResolved[start+i] {
+		if s.stages[start+i] < limit {
 			prefetchHead(t)
 		}
 	}
 	for i, t := range group {
-		if t != nil && !s.isResolved[start+i] {
+		if t != nil && s.stages[start+i] < limit {
 			cpucache.PrefetchSlice(t.links)
 			t.prefetchParticipants()
 		}

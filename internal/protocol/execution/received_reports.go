@@ -59,7 +59,7 @@ func (e *Executor) findReceivers(reports []receivedReport) {
 	for i := range reports {
 		if s := reports[i].slot; s != nil && len(s.ids) <= maxPrefetchedSlotLength {
 			cpucache.PrefetchSlice(s.ids)
-			if cpucache.PrefetchSlice(s.isResolved); s.unresolvedCount > 0 {
+			if cpucache.PrefetchSlice(s.stages); s.unresolvedCount > 0 {
 				cpucache.PrefetchSlice(s.tasks)
 			}
 		}
@@ -69,7 +69,7 @@ func (e *Executor) findReceivers(reports []receivedReport) {
 		if report.Slot > e.delivered {
 			continue
 		}
-		if report.slot, report.index = e.findAttempt(report.Ref); report.slot != nil && !report.slot.isResolved[report.index] {
+		if report.slot, report.index = e.findAttempt(report.Ref); report.slot != nil && report.slot.stages[report.index] != stageResolved {
 			report.task = report.slot.tasks[report.index]
 			prefetchHead(report.task)
 		}

@@ -16,7 +16,7 @@ func (e *Executor) queueTasks(tasks []*task) {
 		}
 	})
 	phases.runLanes(partCount, e.overlay.joinLinks)
-	e.overlay.takeLongQueues(e.hot.observeQueue)
+	e.overlay.takeLongQueues(e.observeLongQueue)
 	phases.runRanges(partCount, len(tasks), func(index, start, end int) { phases.parts[index].countWaits(tasks[start:end], partCount > 1) })
 	for index := range partCount {
 		p := &phases.parts[index]
@@ -134,6 +134,7 @@ func (e *Executor) advanceTask(t *task, evaluated outcome) {
 			evaluator.setOwnReport(t)
 		}
 		e.emitReport(t)
+		t.slot.stages[t.index] = stageReported
 	}
 	if !evaluated.isKnown {
 		if t.missingCount > 0 || !e.prepareEvaluation(t) {
@@ -184,7 +185,7 @@ func (e *Executor) finishTask(t *task) {
 		e.localReads.lastWrites.allocateCells(e.context)
 		e.localReads.recordWrite(t)
 	}
-	if t.stage, t.slot.isResolved[t.index] = stageResolved, true; t.hasReaders {
+	if t.stage, t.slot.stages[t.index] = stageResolved, stageResolved; t.hasReaders {
 		e.notifyReaders(t)
 	}
 	for i := range t.links {

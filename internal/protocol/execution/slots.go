@@ -37,8 +37,9 @@ type slotState struct {
 	slot      state.Slot
 	ids       []wire.AttemptID // Ascending.
 	lastIndex int              // See findIndex.
-	// isResolved is parallel to ids. It spares a search of the slot the cache miss on each resolved task.
-	isResolved                      []bool
+	// stages is parallel to ids. It spares a search of the slot the cache miss on each task that has advanced. A deferred task
+	// may have another stage, unless either is stageResolved.
+	stages                          []stage
 	tasks                           []*task // Parallel to ids; an element is nil once it is collected.
 	unresolvedCount, undecidedCount int
 	// The fields above are all that a lookup needs.
@@ -63,7 +64,7 @@ type slotState struct {
 func (s *slotState) addTask(t *task, known answer) {
 	t.slot, t.index = s, int32(len(s.ids))
 	s.ids, s.answers, s.tasks = append(s.ids, t.ID), append(s.answers, known), append(s.tasks, t)
-	s.isResolved, s.unresolvedCount = append(s.isResolved, false), s.unresolvedCount+1
+	s.stages, s.unresolvedCount = append(s.stages, stageQueued), s.unresolvedCount+1
 }
 
 // findIndex searches from the last result first, because the entries of a message are mostly ascending and close.
@@ -82,15 +83,18 @@ func (s *slotState) findIndex(id wire.AttemptID) (index int, found bool) {
 func (s *slotState) discardTasks(freeMemory *taskMemoryPool) {
 	freeMemory.putMemory(s.memory)
 	clear(s.tasks)
-	s.ids, s.isResolved, s.answers, s.tasks = s.ids[:0], s.isResolved[:0], s.answers[:0], s.tasks[:0]
+	s.ids, s.stages, s.answers, s.tasks = s.ids[:0], s.stages[:0], s.answers[:0], s.tasks[:0]
 	s.memory, s.unresolvedCount, s.undecidedCount = nil, 0, 0
 }
 
 // listUnresolvedTasks yields the slot's unresolved tasks in order, and each stub once.
-func (s *slotState) listUnresolvedTasks() iter.Seq[*task] {
+func (s *slotState) listUnresolvedTasks() iter.Seq[*task] { return s.listTasksBefore(stageResolved) }
+
+// listTasksBefore is listUnresolvedTasks for those whose element of stages is below limit.
+func (s *slotState) listTasksBefore(limit stage) iter.Seq[*task] {
 	return func(yield func(*task) bool) {
 		for index, t := range s.tasks {
-			if s.prefetchUnresolvedTasks(index); t != nil && !s.isResolved[index] && int(t.index) == index && !yield(t) {
+			if s.prefetchTasksBefore(limit, index); t != nil && s.stages[index] < limit && int(t.index) == index && !yield(t) {
 				return
 			}
 		}
@@ -168,7 +172,7 @@ func (l *slotList) discardSlots(through state.Slot) {
 	for _, s := range l.slots[:index] {
 		if len(l.free) < maxFreeSlots && max(cap(s.ids), cap(s.earlyReports)) <= maxReusedLength {
 			clear(s.answers)
-			*s = slotState{ids: s.ids[:0], isResolved: s.isResolved[:0], answers: s.answers[:0], tasks: s.tasks[:0], earlyReports: s.earlyReports}
+			*s = slotState{ids: s.ids[:0], stages: s.stages[:0], answers: s.answers[:0], tasks: s.tasks[:0], earlyReports: s.earlyReports}
 			l.free = append(l.free, s)
 		}
 	}

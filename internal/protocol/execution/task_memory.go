@@ -62,5 +62,5 @@ func (e *Executor) prepareSlot(s *slotState, taskCount int) {
 	}
 	s.memory.tasks.Reserve(taskCount, s.memory.taskCount)
 	s.ids, s.answers, s.tasks = slices.Grow(s.ids, taskCount), slices.Grow(s.answers, taskCount), slices.Grow(s.tasks, taskCount)
-	s.isResolved = slices.Grow(s.isResolved, taskCount)
+	s.stages = slices.Grow(s.stages, taskCount)
 }
