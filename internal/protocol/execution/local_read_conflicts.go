@@ -14,21 +14,26 @@ import (
 // its slot is delivered, so the replica tells the coordinator then. That only shortens the delay; the second report decides.
 
 const (
-	// A cell of conflictWatch.cells holds a slot, and above it the low bits of a partition's hash.
+	// A cell of an arrivalSet holds a slot, and above it the low bits of a partition's hash.
 	arrivalSlotBits = 42
-	maxWatchCount   = 1 << 16
+	arrivalSlotMask = 1<<arrivalSlotBits - 1
+	// A set has 1<<arrivalSetBits cells.
+	arrivalSetBits = 2
+	maxWatchCount  = 1 << 16
 	// watchMargin is added to the delay of a bound. It covers the wait for the other groups' first reports, and a stall of ordering.
 	watchMargin = 80 * time.Millisecond
 )
 
 type conflictWatch struct {
-	// cells is indexed like lastWrites.cells. A write replaces that of another partition.
-	cells []uint64
+	// sets has as many cells as lastWrites. A write replaces the earliest one of its set, which has nearly always been delivered.
+	sets []arrivalSet
 	// watches is ordered by age, and numbered from expiredCount+1. lastWatches holds the number of each partition's last one.
 	watches      []partitionWatch
 	expiredCount int
 	lastWatches  map[uint64]int
 }
+
+type arrivalSet [1 << arrivalSetBits]uint64
 
 type partitionWatch struct {
 	readID, hash uint64
@@ -41,15 +46,15 @@ type partitionWatch struct {
 
 func (e *Executor) addArrivedWrites(writes protocol.ArrivedWrites) {
 	l, w := &e.localReads, &e.localReads.conflicts
-	if w.cells == nil {
-		w.cells = make([]uint64, len(l.lastWrites.cells))
-	}
-	if len(w.cells) == 0 {
-		w.cells = nil
+	if len(l.lastWrites.cells) == 0 {
 		return
 	}
+	if w.sets == nil {
+		w.sets = make([]arrivalSet, max(len(l.lastWrites.cells)>>arrivalSetBits, 1))
+	}
 	for _, write := range writes {
-		w.cells[write.Partition>>l.lastWrites.shift] = write.Partition<<arrivalSlotBits | uint64(max(write.Slot, l.findArrivedWrite(write.Partition)))
+		cell, slot := l.findArrivalCell(write.Partition)
+		*cell = write.Partition<<arrivalSlotBits | uint64(max(write.Slot, slot))
 		for number := w.lastWatches[write.Partition]; number > w.expiredCount; {
 			watch := &w.watches[number-w.expiredCount-1]
 			if number = watch.previous; watch.reportSlot < write.Slot && write.Slot < watch.conflictSlot {
@@ -68,15 +73,27 @@ func (e *Executor) reportConflict(watch *partitionWatch, slot state.Slot) {
 	e.sendReadAnswer(watch.coordinator, &answer)
 }
 
+// findArrivalCell returns the cell of the partition with hash and its slot, or else the cell to replace and 0.
+func (l *localReads) findArrivalCell(hash uint64) (cell *uint64, slot state.Slot) {
+	set := &l.conflicts.sets[hash>>l.lastWrites.shift>>arrivalSetBits]
+	cell = &set[0]
+	for i := range set {
+		if difference := set[i] ^ hash<<arrivalSlotBits; difference <= arrivalSlotMask {
+			return &set[i], state.Slot(difference)
+		}
+		if set[i]&arrivalSlotMask < *cell&arrivalSlotMask {
+			cell = &set[i]
+		}
+	}
+	return cell, 0
+}
+
 // findArrivedWrite returns the highest slot for which a write to the partition with hash is known to have arrived, or 0.
-func (l *localReads) findArrivedWrite(hash uint64) state.Slot {
-	if l.conflicts.cells == nil {
-		return 0
+func (l *localReads) findArrivedWrite(hash uint64) (slot state.Slot) {
+	if l.conflicts.sets != nil {
+		_, slot = l.findArrivalCell(hash)
 	}
-	if slot := l.conflicts.cells[hash>>l.lastWrites.shift] ^ hash<<arrivalSlotBits; slot < 1<<arrivalSlotBits {
-		return state.Slot(slot)
-	}
-	return 0
+	return slot
 }
 
 // watchConflicts follows the start of the first report of an optimistic read, and reports whether no conflict is known yet.
