@@ -3,7 +3,6 @@ package simulation
 import (
 	"cmp"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -138,7 +137,7 @@ func (r *recorder) isRepeatedReadResult(sent *request, index int) bool {
 			other.reply.Result.Position != made.reply.Result.Position || cmp.Or(cmp.Compare(other.replyTime, made.replyTime), otherIndex-index) >= 0 {
 			continue
 		}
-		if !reflect.DeepEqual(other.reply.Result, made.reply.Result) {
+		if fmt.Sprint(*other.reply.Result) != fmt.Sprint(*made.reply.Result) { // A decoder may return nil for an empty slice.
 			r.failf("one attempt of the read %v has the results %+v and %+v", sent.ID, *other.reply.Result, *made.reply.Result)
 		}
 		return true
