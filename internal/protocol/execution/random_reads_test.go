@@ -41,7 +41,7 @@ func TestLocalReadsMatchSerialModel(t *testing.T) {
 			run.runSchedule()
 		}))
 	}
-	for _, event := range []string{"attempts_unloaded", "served read", "read of a replaced state", "local_reads_restarted"} {
+	for _, event := range []string{"attempts_unloaded", "served read", "unchanged report", "read of a replaced state", "local_reads_restarted"} {
 		require.Positive(t, eventCounts[event], "no seed reaches %q", event)
 	}
 }
@@ -75,6 +75,8 @@ func (l *localReader) sendRead(r *replica) {
 	sent := &wire.ReadRequest{ID: uint64(len(l.plans)), MinSlot: pickOne(l.random, 1, r.orderedSlot), MaxWait: time.Second, Program: plan.AppendProgram(nil, 0)}
 	if index := l.findIndexAfter(r.orderedSlot) - 1 - l.random.IntN(4); index > 0 && l.random.IntN(3) == 0 {
 		sent.MinSlot, sent.IsExact, l.exactSlots[sent.ID] = l.slots[index].slot, true, l.slots[index].slot
+	} else if index > 2 && l.random.IntN(3) == 0 { // The check of an optimistic read.
+		sent.MinSlot, sent.KnownSlot, sent.IsOptimistic = l.slots[index].slot, l.slots[index-1-l.random.IntN(2)].slot, true
 	}
 	l.plans = append(l.plans, plan)
 	r.handleMessage(r.context.Self, &wire.ReadRequests{Data: wire.AppendReadRequest(nil, sent)})
@@ -82,6 +84,10 @@ func (l *localReader) sendRead(r *replica) {
 
 // checkReadAnswer requires that a report is that of the model at every slot for which it claims to hold.
 func (l *localReader) checkReadAnswer(r *replica, answer *wire.ReadAnswer) {
+	if answer.Status == wire.ReadServed && len(answer.Report) == 0 {
+		l.checkUnchangedReport(answer)
+		return
+	}
 	if answer.Status != wire.ReadServed || answer.Report.GetVerdict() != txn.VerdictEvaluated {
 		return
 	}
@@ -100,6 +106,16 @@ func (l *localReader) checkReadAnswer(r *replica, answer *wire.ReadAnswer) {
 			l.eventCounts["read of a replaced state"]++
 		}
 	}
+}
+
+// checkUnchangedReport requires that the model has one result at all slots of an answer that omits its report.
+func (l *localReader) checkUnchangedReport(answer *wire.ReadAnswer) {
+	request := &l.plans[answer.ID].Request
+	slots := l.slots[max(l.findIndexAfter(answer.First), 1)-1 : l.findIndexAfter(answer.Last)]
+	for _, decided := range slots {
+		require.Equal(l.t, l.model.evaluateRequest(request, 0, slots[0].rows), l.model.evaluateRequest(request, 0, decided.rows), "check of %+v at slot %d", request.Operations, decided.slot)
+	}
+	l.eventCounts["unchanged report"]++
 }
 
 // finishReads runs until no read has a load outstanding.
