@@ -43,8 +43,8 @@ type localReads struct {
 	requestsDueAt, requestsSentAt time.Duration
 	strict                        strictReads
 
-	limits       []readLimit // By group.
-	detourBudget protocol.TokenBucket
+	limits                    []readLimit // By group.
+	detourBudget, hedgeBudget protocol.TokenBucket
 	// Once a read has waited for capacity in vain, the next are refused at once until overloadedUntil.
 	overloadedUntil time.Duration
 

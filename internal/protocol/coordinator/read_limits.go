@@ -107,9 +107,18 @@ func (l *localReads) isLimited(r *localRead) bool {
 	return slices.ContainsFunc(r.call.plan.Groups, func(group int) bool { return l.limits[group].perSecond > 0 })
 }
 
-// takeDetourBudget reports whether r may enter the log, or ask a second replica, only to be faster. Both cost
-// several times as much as its own region's answer, so they would deepen an overload.
+// takeDetourBudget reports whether r may enter the log only to be faster. That costs
+// several times as much as its own region's answer, so it would deepen an overload.
 func (c *Coordinator) takeDetourBudget(r *localRead) bool {
-	const detourCostPerSecond, detourBurstCost = 250, 500
-	return !c.localReads.isLimited(r) && c.localReads.detourBudget.Take(c.context.Now, r.call.cost+r.call.responseCost, detourCostPerSecond, detourBurstCost)
+	return c.takeReadBudget(&c.localReads.detourBudget, r)
+}
+
+// takeHedgeBudget reports whether r may ask a further replica only to be faster. A detour saves more time, and so has its own budget.
+func (c *Coordinator) takeHedgeBudget(r *localRead) bool {
+	return c.takeReadBudget(&c.localReads.hedgeBudget, r)
+}
+
+func (c *Coordinator) takeReadBudget(budget *protocol.TokenBucket, r *localRead) bool {
+	const costPerSecond, burstCost = 250, 500
+	return !c.localReads.isLimited(r) && budget.Take(c.context.Now, r.call.cost+r.call.responseCost, costPerSecond, burstCost)
 }

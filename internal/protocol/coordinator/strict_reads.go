@@ -203,7 +203,7 @@ func (c *Coordinator) handleReadBound(from topology.NodeID, answer *wire.ReadBou
 func (c *Coordinator) requestBoundedPart(r *localRead, participant int, minSlot state.Slot) {
 	group := r.call.plan.Groups[participant]
 	replica, local := c.chooseReadReplica(group, 0), c.context.GetLocalReplica(group)
-	if replica != local && c.context.View.Health[local] == wire.Slow && c.takeDetourBudget(r) {
+	if replica != local && c.context.View.Health[local] == wire.Slow && c.takeHedgeBudget(r) {
 		c.requestPart(r, participant, local, minSlot)
 	}
 	c.requestPart(r, participant, replica, minSlot)
@@ -252,11 +252,11 @@ func (c *Coordinator) pollStrictRead(r *localRead) {
 		if part.askedRegions>>context.Layout.GetRegion(replica)&1 != 0 {
 			continue
 		}
-		switch hasBudget := (isHealthy || r.phase == phaseFirst) && c.takeDetourBudget(r); {
-		case hasBudget && r.phase == phaseFirst:
+		switch {
+		case r.phase == phaseFirst && c.takeDetourBudget(r):
 			c.logRead(r)
 			return
-		case hasBudget || context.View.Health[part.replica] > wire.Slow || !isHealthy && !c.localReads.isLimited(r):
+		case r.phase != phaseFirst && isHealthy && c.takeHedgeBudget(r) || context.View.Health[part.replica] > wire.Slow || !isHealthy && !c.localReads.isLimited(r):
 			context.Counters[protocol.ReadsHedged]++
 			c.requestPart(r, participant, replica, part.minSlot)
 		}
