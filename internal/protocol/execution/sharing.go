@@ -21,10 +21,6 @@ const (
 	// A report that is pulled from another region before a healthy local replica has made it also shows a
 	// lost chain, if the last reshare is at least lostChainInterval ago.
 	lostChainInterval = 500 * time.Millisecond
-	// The replicas of a region together describe at most resharedTasksPerSecond again to its evaluator, and as many
-	// to those of other regions. A burst may use the budget of reshareBurstTime.
-	resharedTasksPerSecond = 24_000
-	reshareBurstTime       = 250 * time.Millisecond
 	// The evaluator would forget a backlog that exceeds its memory, so a replica shares its oldest
 	// tasks first, within a window. One that stays blocked for windowTimeout no longer counts.
 	// A task that is older than another in the window is always shared: that one may wait for it.
@@ -68,8 +64,6 @@ type sharing struct {
 	shareCountUntil time.Duration
 
 	evaluators []evaluatorFeed
-	// The times at which the budgets of takeReshareBudget are full again.
-	localRefilledAt, remoteRefilledAt time.Duration
 	// epoch changes whenever an evaluator may not know what was shared.
 	epoch        uint64
 	advancedAt   time.Duration // The local evaluator's last reshare, or when a derived report last advanced the oldest slots.
@@ -247,7 +241,8 @@ func (t *task) isBlocked() bool {
 }
 
 // updateEvaluators lists the evaluators of this region and of the subscribers, and reports whether one needs all
-// tasks again: a new one, or the local one if isStalled. Each waits until its budget has room for that.
+// tasks again: a new one, or the local one if isStalled. The window bounds that work. It is never postponed, because a chain
+// without an evaluator falls behind, which makes the next reshare larger.
 func (s *sharing) updateEvaluators(isStalled bool) (needsReshare bool) {
 	c := s.context
 	var buffer [2 * topology.MaxRegionCount]topology.NodeID
@@ -264,7 +259,7 @@ func (s *sharing) updateEvaluators(isStalled bool) (needsReshare bool) {
 	for _, node := range nodes {
 		index := slices.IndexFunc(s.evaluators, func(feed evaluatorFeed) bool { return feed.node == node })
 		isLocal := c.Layout.GetRegion(node) == c.Region
-		if index >= 0 && (!isStalled || !isLocal) || !s.takeReshareBudget(isLocal) {
+		if index >= 0 && (!isStalled || !isLocal) {
 			continue
 		}
 		if needsReshare = true; index < 0 {
@@ -277,21 +272,6 @@ func (s *sharing) updateEvaluators(isStalled bool) (needsReshare bool) {
 		}
 	}
 	return needsReshare
-}
-
-// takeReshareBudget reports whether the shared tasks may be described again, to a local or a remote evaluator.
-func (s *sharing) takeReshareBudget(isLocal bool) bool {
-	c := s.context
-	refilledAt := &s.remoteRefilledAt
-	if isLocal {
-		refilledAt = &s.localRefilledAt
-	}
-	if availableAt := *refilledAt - reshareBurstTime; c.Now < availableAt {
-		c.WakeAt(availableAt)
-		return false
-	}
-	*refilledAt = max(*refilledAt, c.Now) + time.Duration(len(s.shared)*c.Layout.CountActiveGroups())*time.Second/resharedTasksPerSecond
-	return true
 }
 
 // shareTask shares t and the tasks ahead of it, and reports whether it could. Otherwise t is
