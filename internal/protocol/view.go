@@ -53,6 +53,9 @@ type View struct {
 
 	Health []wire.Health      // By NodeID.
 	Groups []wire.GroupStatus // By group.
+	// ExcessLags holds, by group, how far its local replica trails the group's median. It is Never for one that is
+	// not active or is about to stop.
+	ExcessLags []time.Duration
 	// Congestion holds, by group, its overdue partitions, nil or UnknownCongestion.
 	Congestion []*wire.Congestion
 	// CoordinatorCount is the number of nodes from which this one has recently received a batch.
@@ -88,6 +91,7 @@ func NewView(layout topology.Layout, self topology.NodeID) *View {
 func (v View) WithLayout(layout topology.Layout) *View {
 	v.Layout, v.Health = layout, topology.ExtendSlice(slices.Clip(v.Health), layout.NodeCount(), wire.Silent)
 	v.Groups = topology.ExtendSlice(slices.Clip(v.Groups), layout.GroupCount, wire.GroupStatus{})
+	v.ExcessLags = topology.ExtendSlice(slices.Clip(v.ExcessLags), layout.GroupCount, Never)
 	v.Congestion = topology.ExtendSlice(slices.Clip(v.Congestion), layout.GroupCount, nil)
 	return &v
 }

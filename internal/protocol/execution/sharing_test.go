@@ -139,3 +139,17 @@ func TestWindowFollowsTheGroupsFractionOfTheEvaluatorsTasks(t *testing.T) {
 	require.Equal(t, equalCount, countShared(10*groupCount, 0))
 	require.Equal(t, equalCount, countShared(1, 2*time.Second))
 }
+
+func TestEachNewEvaluatorGetsALongChainAtOnce(t *testing.T) {
+	layout := protocoltest.NewLayout(sharingLayout.RegionCount, 40)
+	r := newReplica(t, layout, 0)
+	last := r.deliverChain("account", 200)[199].Ref
+	require.Contains(t, r.runFor(50*time.Millisecond).listSharedRefs(), last)
+	for group := 2; group < 8; group++ {
+		r.context.View.EvaluatorGroup = group
+		r.postInput(r.context.View)
+		messages := traffic(r.runTick())
+		require.Contains(t, messages.listSharedRefs(), last, "EvaluatorGroup=%d", group)
+		require.Equal(t, []topology.NodeID{layout.GetNode(0, group)}, slices.Compact(listReceivers[*wire.Dependencies](messages)))
+	}
+}

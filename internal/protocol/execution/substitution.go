@@ -18,6 +18,14 @@ const (
 	// replayRetention covers the time from a replica's stall until a subscription arrives.
 	replayRetention = 300 * time.Millisecond
 
+	// Substitutes cost the healthy nodes CPU time, which makes more of them slow, and most stalls end before a substitute's
+	// first report arrives. So each source needs lagPerSubstitution of excess lag for each other group that has
+	// substitutes, on average over usageMemory, beyond freeUsage.
+	lagPerSubstitution = 40 * time.Millisecond
+	freeUsage          = 0.25
+	usageMemory        = 500 * time.Millisecond
+	usageInterval      = 10 * time.Millisecond
+
 	// Reports have a high volume for highVolumeHold after those for one group reach highVolumeBytes per replayRetention.
 	// A subscription then multiplies the traffic between two regions and delays their votes, which makes further
 	// nodes slow. So it has one source, and for a replica that is only slow it begins after a lag of minSubstitutedLag.
@@ -33,6 +41,8 @@ type substitution struct {
 	context *protocol.Context
 
 	subscriptions []subscription // This node's, by group.
+	totalUsage    float64        // Of subscriptions, as of measuredAt.
+	measuredAt    time.Duration
 
 	subscribers     []subscriber
 	sent            []sentReports // Oldest first.
@@ -45,6 +55,11 @@ type subscription struct {
 	sources   [substituteCount]topology.NodeID
 	evaluator int
 	renewAt   time.Duration
+	usage     float64 // The recent share of the time under a lease.
+}
+
+func (s *subscription) hasLease(now time.Duration) bool {
+	return s.renewAt != 0 && now < s.renewAt-renewalInterval+leaseDuration
 }
 
 type subscriber struct {
@@ -66,13 +81,18 @@ func (e *Executor) pollSubscriptions() {
 	c, s := e.context, &e.substitution
 	s.unasked.expireResults(c.Now)
 	s.subscribers = slices.DeleteFunc(s.subscribers, func(sub subscriber) bool { return c.Now >= sub.expiresAt })
+	s.measureUsage()
 	for group := 0; group < len(s.subscriptions) && c.View.Stage == wire.Active; group++ {
-		health, current, sourceCount := c.View.Health[c.GetLocalReplica(group)], &s.subscriptions[group], substituteCount
+		health, current := c.View.Health[c.GetLocalReplica(group)], &s.subscriptions[group]
 		if group == c.Group || health == wire.Healthy || !c.Layout.IsGroupActive(group) {
 			continue
 		}
+		sourceCount := s.countSources(group)
+		if sourceCount == 0 {
+			continue
+		}
 		if c.Now < s.highVolumeUntil {
-			if sourceCount = 1; health == wire.Slow && c.Now >= current.renewAt+leaseDuration-renewalInterval && e.GetLag() < minSubstitutedLag {
+			if sourceCount = 1; health == wire.Slow && !current.hasLease(c.Now) && e.GetLag() < minSubstitutedLag {
 				continue
 			}
 		}
@@ -96,6 +116,32 @@ func (e *Executor) pollSubscriptions() {
 		}
 		c.WakeAt(current.renewAt)
 	}
+}
+
+func (s *substitution) measureUsage() {
+	now := s.context.Now
+	if now-s.measuredAt < usageInterval {
+		return
+	}
+	weight := min(float64(now-s.measuredAt)/float64(usageMemory), 1)
+	s.measuredAt, s.totalUsage = now, 0
+	for i := range s.subscriptions {
+		current := &s.subscriptions[i]
+		if current.usage -= weight * current.usage; current.hasLease(now) {
+			current.usage += weight
+		}
+		s.totalUsage += current.usage
+	}
+}
+
+// countSources returns how many substitutes the local replica of group gets, which is not healthy.
+func (s *substitution) countSources(group int) int {
+	c := s.context
+	minLag := time.Duration((s.totalUsage - s.subscriptions[group].usage - freeUsage) * float64(lagPerSubstitution))
+	if minLag <= 0 || c.View.Health[c.GetLocalReplica(group)] != wire.Slow {
+		return substituteCount
+	}
+	return int(min(c.View.ExcessLags[group]/minLag, substituteCount))
 }
 
 func (e *Executor) handleSubscription(from topology.NodeID, subscription *wire.Subscription) {

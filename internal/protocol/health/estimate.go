@@ -15,6 +15,9 @@ import (
 // evaluator faster than it can be used.
 const evaluatorProposalInterval = 200 * time.Millisecond
 
+// evaluatorHold is about the round trip for which a new evaluator lacks the tasks of substitutes.
+const evaluatorHold = 100 * time.Millisecond
+
 // maxRegionLag bounds the lag that a node's region can excuse. A region that is far behind while its
 // groups are not, as after an outage, consists of slow nodes.
 const maxRegionLag = 100 * time.Millisecond
@@ -107,6 +110,7 @@ func (m *Monitor) judgeRegion(view *protocol.View) {
 	}
 	regionLag := min(getLowerMedian(lags), maxRegionLag)
 	regionQueueDelay := min(m.getMedianQueueDelay(m.row), maxRegionLag)
+	view.ExcessLags = slices.Repeat([]time.Duration{protocol.Never}, len(m.row))
 	for group := range m.row {
 		if lag, ok := getLag(group); ok {
 			heartbeat, status := m.row[group].heartbeat, &view.Groups[group]
@@ -118,6 +122,9 @@ func (m *Monitor) judgeRegion(view *protocol.View) {
 			isSlow := heartbeat.IsStopping || heartbeat.IsStarved && groupDelay < m.tuning.SlowLag ||
 				m.isOutlier(lag, max(regionLag, status.Lag, groupDelay)) || m.isOutlier(heartbeat.QueueDelay, max(regionQueueDelay, status.QueueDelay, groupDelay))
 			view.Health[c.GetLocalReplica(group)] = m.holdOpinion(&m.row[group], isSlow)
+			if !heartbeat.IsStopping {
+				view.ExcessLags[group] = max(lag-status.Lag, heartbeat.QueueDelay-status.QueueDelay, 0)
+			}
 		} else if group == c.Group || m.isResponsive(&m.row[group]) {
 			view.Health[c.GetLocalReplica(group)] = wire.Inactive
 		}
@@ -200,13 +207,21 @@ func (m *Monitor) judgeRemoteRegion(view *protocol.View, region int) (isReachabl
 }
 
 // chooseEvaluator proposes the next healthy node if the evaluator is not healthy. A choice
-// lasts until then, so that the region agrees on it however opinions of others differ.
+// lasts until then, so that the region agrees on it however opinions of others differ. While another node of the region
+// is not healthy either, a change would interrupt the input from its substitutes, so it waits for evaluatorHold.
 func (m *Monitor) chooseEvaluator(view *protocol.View) {
 	c := m.context
 	isHealthy := func(group int) bool {
 		return view.Health[c.GetLocalReplica(group)] == wire.Healthy && c.Layout.IsGroupActive(group)
 	}
-	if isHealthy(c.Group) && !isHealthy(m.evaluator.Group) && c.Now-m.proposedAt >= evaluatorProposalInterval {
+	if isHealthy(m.evaluator.Group) {
+		m.evaluatorHealthyAt = c.Now
+	}
+	isHeld := false
+	for group := range c.Layout.ListActiveGroups() {
+		isHeld = isHeld || group != m.evaluator.Group && !isHealthy(group) && c.Now-m.evaluatorHealthyAt < evaluatorHold
+	}
+	if isHealthy(c.Group) && !isHealthy(m.evaluator.Group) && !isHeld && c.Now-m.proposedAt >= evaluatorProposalInterval {
 		for !isHealthy(m.evaluator.Group) {
 			m.evaluator.Group = (m.evaluator.Group + len(m.row) - 1) % len(m.row)
 		}

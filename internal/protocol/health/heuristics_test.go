@@ -103,3 +103,37 @@ func TestStarvedNodeIsSlowBeforeItsNextStall(t *testing.T) {
 		require.Equal(t, wire.Slow, observer.View.Health[starved.Self])
 	}
 }
+
+func TestEvaluatorChangesLaterWhileAnotherNodeOfItsRegionIsSlow(t *testing.T) {
+	measureChange := func(isOtherSlow bool) (elapsed time.Duration) {
+		g := protocoltest.StartGrid(t, 3, 6)
+		observer := g.GetNode(0, 1)
+		first := g.GetNode(0, observer.View.EvaluatorGroup)
+		if isOtherSlow {
+			g.GetNode(0, 2).ExecutionLag = 200 * time.Millisecond
+		}
+		g.RunFor(time.Second)
+		first.ExecutionLag = 200 * time.Millisecond
+		g.RunUntil("the evaluator is slow", time.Second, func() bool { return observer.View.Health[first.Self] == wire.Slow })
+		for ; g.GetNode(0, observer.View.EvaluatorGroup) == first && elapsed < time.Second; elapsed += protocoltest.Tick {
+			g.RunFor(protocoltest.Tick)
+		}
+		return elapsed
+	}
+	require.Less(t, measureChange(false), 20*time.Millisecond)
+	require.InDelta(t, 100, measureChange(true).Milliseconds(), 30)
+}
+
+func TestExcessLagIsRelativeToTheGroup(t *testing.T) {
+	g := protocoltest.StartGrid(t, 3, 4)
+	for region := range 3 {
+		g.GetNode(region, 1).ExecutionLag = 100 * time.Millisecond
+	}
+	g.GetNode(0, 2).ExecutionLag = 100 * time.Millisecond
+	g.GetNode(0, 3).HandleInput(protocol.Envelope{Body: protocol.Stopping{}})
+	g.RunFor(time.Second)
+	lags := g.GetNode(0, 0).View.ExcessLags
+	require.Less(t, lags[1], 20*time.Millisecond)
+	require.InDelta(t, 100, lags[2].Milliseconds(), 20)
+	require.Equal(t, protocol.Never, lags[3])
+}

@@ -83,6 +83,7 @@ type Monitor struct {
 	demand                     demand
 	evaluator                  wire.EvaluatorChoice
 	proposedAt                 time.Duration
+	evaluatorHealthyAt         time.Duration
 	pathsRequestedAt           time.Duration
 
 	updatedAt, groupSentAt, delaysUpdatedAt, probedAt, resumedAt time.Duration
