@@ -29,7 +29,7 @@ func TestOnlyANewEvaluatorGetsTheSharedTasksAgain(t *testing.T) {
 	}
 }
 
-func TestResharesForSubscribersHaveABudgetOfTheirOwn(t *testing.T) {
+func TestReshareForOneEvaluatorPostponesNoOther(t *testing.T) {
 	const chainLength = 400
 	layout := protocoltest.NewLayout(5, 12)
 	r := newReplica(t, layout, 0)
@@ -40,11 +40,11 @@ func TestResharesForSubscribersHaveABudgetOfTheirOwn(t *testing.T) {
 		r.handleMessage(layout.GetNode(region, 1), &wire.Subscription{EvaluatorGroup: 2})
 		messages = append(messages, r.runTick()...)
 	}
-	require.Len(t, messages.listSharedRefs(), 2*chainLength)
+	require.Len(t, messages.listSharedRefs(), (layout.RegionCount-1)*chainLength)
 
 	r.context.View.EvaluatorGroup, r.wakeAt = 3, 0
 	require.Len(t, traffic(r.runTick()).selectReceiver(layout.GetNode(0, 3)).listSharedRefs(), chainLength)
-	require.Len(t, r.runFor(200*time.Millisecond).selectReceiver(layout.GetNode(3, 2)).listSharedRefs(), chainLength)
+	require.Empty(t, r.runFor(100*time.Millisecond).listSharedRefs())
 }
 
 // A pull from another region resolves each attempt of a lost chain before a long reshare interval has passed.
