@@ -20,7 +20,7 @@ heuristic, and `docs/performance.md` has the scenarios.
 | A fixed threshold | Lags scatter in proportion to an overload, half the nodes were substituted, and that added to it. The limit is three times the usual lag. |
 | The region's median as an excuse without a bound | A region that returned from an outage was uniformly behind, and so healthy. The excuse is at most 100 ms. |
 | Pulling every overdue report | With a backlog, pulls asked for reports that did not exist yet and saturated the links. Each group is asked about its two oldest slots, and more only while answers help. |
-| Waiting for every responsive replica before an UNSURE confirm, and then only for healthy ones | The first waits too long for a paused one. The second turned a split of two against two into two more phases, 280 ms, although the throttled replica's vote was 15 ms away. A slow one gets 30 ms. |
+| Waiting for every responsive replica before an UNSURE confirm, and then only for healthy ones | The first waits too long for a paused one. The second turned a split of two against two into two more phases, 280 ms, although the throttled replica's vote was 15 ms away. A slow one got 30 ms, and [now gets up to 75](decision-tail.md). |
 | Taking the worse of two observers' opinions of a remote node | A throttled observer hears everyone late. A healthy one overrules it. |
 
 ## Three nodes throttled at once

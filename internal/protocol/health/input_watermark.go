@@ -37,9 +37,10 @@ func (m *Monitor) AdvanceWatermark(from topology.NodeID, sendTime time.Duration)
 	if peer == nil || sendTime == 0 || !m.isActive(peer) {
 		return 0
 	}
-	usualDelay := c.View.RoundTrips[c.Region] / 2
-	if region := c.Layout.GetRegion(from); region != c.Region {
-		usualDelay = m.delays[region].delay
+	usualDelay := m.delays[c.Layout.GetRegion(from)].delay
+	if c.Layout.GetRegion(from) == c.Region {
+		roundTrip, _ := m.clock.GetRoundTrip(from)
+		usualDelay = roundTrip / 2
 	}
 	dueAt := c.Now - max(c.ClusterTime-sendTime-usualDelay, 0)
 	if w.isBusy && c.Now-w.dueAt >= minInputGap {

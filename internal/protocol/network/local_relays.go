@@ -47,7 +47,7 @@ func (r *localRelays) getOverdueColumn(now time.Duration) int {
 // needsRelayAck reports whether the local relay of forward acknowledges it. With two groups no other could replace it.
 func (n *Network) needsRelayAck(forward *wire.Forward) bool {
 	batch, isBatch := forward.Message.(*wire.Batch)
-	return isBatch && !batch.IsBulk && !isLargeBatch(batch) && forward.Regions != 0 && n.context.Layout.CountActiveGroups() > 2
+	return isBatch && isSmallBatch(batch) && forward.Regions != 0 && n.context.Layout.CountActiveGroups() > 2
 }
 
 // isLocalRelay reports whether this node acknowledges forward, which the node from has sent to it.
@@ -60,20 +60,16 @@ func (n *Network) isLocalRelay(from topology.NodeID, forward *wire.Forward) bool
 // every route, and make the batch late at the far replicas only. The relays see that delay, and drop the batch instead.
 func (n *Network) avoidsOwnColumn(batch *wire.Batch) bool {
 	c := n.context
-	return n.monitor.IsStallProne() && mayRelayDrop(batch) && c.Layout.CountActiveGroups() >= minRelayingGroupCount && c.View.RoundTrips[c.Region] <= maxRelayRoundTrip
+	return n.monitor.IsStallProne() && isSmallBatch(batch) && c.Layout.CountActiveGroups() >= minRelayingGroupCount && c.View.RoundTrips[c.Region] <= maxRelayRoundTrip
 }
 
-// mayRelayDrop excludes batches whose transfer takes long, and retries, which a slow local link would otherwise exhaust.
-func mayRelayDrop(batch *wire.Batch) bool {
-	return !batch.IsRetry && !batch.IsBulk && !isLargeBatch(batch)
-}
+func isSmallBatch(batch *wire.Batch) bool { return !batch.IsBulk && !isLargeBatch(batch) }
 
 // dropDelayedForward reports whether a stall of its sender has left too little time for the remaining hops of the batch in forward.
 // A relay passes on a batch that it has delayed itself, because the other route is probably on time.
 func (n *Network) dropDelayedForward(forward *wire.Forward, senderDelay time.Duration) bool {
-	batch := forward.Message.(*wire.Batch)
 	minHeadroom := n.monitor.GetLongestDelay() + n.tuning.GetLocalInterval(n.context.Layout) + relayTimeout
-	return senderDelay > relayTimeout && mayRelayDrop(batch) && n.dropLateBatch(forward.From, batch, minHeadroom)
+	return senderDelay > relayTimeout && n.dropLateBatch(forward.From, forward.Message.(*wire.Batch), minHeadroom)
 }
 
 // watchForward follows the sending of forward to another column.

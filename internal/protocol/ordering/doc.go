@@ -11,7 +11,7 @@
 // Confirms always flow and share the votes' fsync, so losing two replicas needs no timeout or election, only a second hop. While a slot is
 // overdue, replicas resend and relay all ballots, and they push and pull missing batches.
 //
-// A replica closes slots by its clock. While a stall of its machine holds back the frames of all peers, it waits for those instead, for up to 200 ms.
+// A replica closes slots by its clock. While a stall of its machine holds back the frames of all peers, it waits for those instead, for up to 300 ms.
 //
 // No attempt waits for an unrelated one. A slot is delivered as soon as the set of batches that it could still include is known. An
 // undecided batch takes its position in the queues of its partitions, and blocks only those until it is decided.

@@ -17,7 +17,7 @@ const (
 	maxUndecidedInstances = 2048
 	// unsureWaitMargin is added to the expected delay of the last vote.
 	unsureWaitMargin = 30 * time.Millisecond
-	// maxVoterStall is the stall of a voter that is awaited. After a longer one, a further phase would decide about as soon.
+	// maxVoterStall exceeds nearly all stalls of a shared machine. A longer one is probably a pause.
 	maxVoterStall = 75 * time.Millisecond
 	// maxUnsureWaitPhase bounds the growth of the wait for votes.
 	maxUnsureWaitPhase = 16
@@ -28,17 +28,18 @@ const (
 	readCloseSlots state.Slot = 2
 	// inputLagTolerance covers the usual gaps between frames, and is less than the margin of a batch.
 	inputLagTolerance = 6 * time.Millisecond
-	// maxInputLag is the lag from which the input counts as lost and no longer as late.
-	maxInputLag = 200 * time.Millisecond
+	// maxInputDelay keeps a replica voting whose input is lost, or whose clock has stepped.
+	maxInputDelay = 300 * time.Millisecond
 )
 
 // getInputDelay returns by how much a stall of this node's input postpones the closing of slots. A NO for the batches
 // that the stall holds back would make their decision no sooner than a missing vote, and two such votes exclude them.
 func (r *Replica) getInputDelay() time.Duration {
-	if lag := r.context.Now - time.Duration(r.watermark); r.watermark != 0 && lag < maxInputLag {
-		return max(lag-inputLagTolerance, 0)
+	if r.watermark == 0 {
+		return 0
 	}
-	return 0
+	lag := r.context.Now - time.Duration(r.watermark)
+	return min(max(lag-inputLagTolerance, 0), maxInputDelay)
 }
 
 // getClosableSlot returns the highest slot that the clock closes now.
@@ -177,7 +178,8 @@ func (r *Replica) hasVoteWaitEnded(in *instance) bool {
 	index, _ := in.findPhase(in.ownPhase)
 	for region, vote := range in.phases[index].votes[:r.quorums.total] {
 		health := view.Health[r.context.GetGroupPeer(region)]
-		stallWait := view.RoundTrips[region]/2 + maxVoterStall
+		// A further phase costs a round trip, so a stall of the voter is awaited for half of one.
+		stallWait := view.RoundTrips[region]/2 + min(max(view.GetMaxRoundTrip()/2, unsureWaitMargin), maxVoterStall)
 		wait := max(time.Duration(min(in.ownPhase, maxUnsureWaitPhase))*(view.GetMaxRoundTrip()/2+unsureWaitMargin), stallWait)
 		switch {
 		case in.ownPhase >= relayedVoteWaitPhase:
