@@ -79,3 +79,7 @@ No run disabled sharing or substitution, so their shares of the cause are not se
 
 The simulator needs two changes together to avoid the episodes: a cheaper evaluator, and a hand-over without a budget. It has no exact model of a saturated tunnel. So:
 does bounding the substitution of slow replicas end the feedback on real servers, and what does each rule gain by itself?
+
+## Third set of machines
+
+Late trades now come with bursts of slow decisions. Do the [changes to late batches](decision-tail.md) remove them on real stalls, and is a smaller or a larger margin of the stamps better for the tail?
