@@ -129,19 +129,24 @@ func (o *outage) getRegion(region int) []*host {
 	return o.excludeHosts(o.getHostsOutsideRegions(region)...)
 }
 
-// requireCheapReturn has the limits of an outage of up to 10 s.
-func (o *outage) requireCheapReturn(downtime time.Duration, affected ...*host) {
+// requireCheapReturn has the limits of an outage of up to 10 s. It returns the time until the hosts are healthy.
+func (o *outage) requireCheapReturn(downtime time.Duration, affected ...*host) time.Duration {
 	o.crashHosts(downtime, affected...)
-	require.Less(o.t, o.restartHosts(), 8*time.Second, "limit exceeded: time until the hosts are healthy")
+	recoveryTime := o.restartHosts()
+	require.Less(o.t, recoveryTime, 8*time.Second, "limit exceeded: time until the hosts are healthy")
 	others, returned := o.finishLoad()
 	o.requireWithin(maxReturnRatio, others)
 	o.requireWithin(maxReturnRatio, returned)
+	return recoveryTime
 }
 
 const maxReturnRatio = 1.8
 
 func TestReturnOfANodeKeepsLatency(t *testing.T) {
-	runOutages(t, newReturnProfile(2), func(o *outage) { o.requireCheapReturn(10*time.Second, drawElement(o.scheduler, o.hosts...)) })
+	runOutages(t, newReturnProfile(2), func(o *outage) {
+		recoveryTime := o.requireCheapReturn(10*time.Second, drawElement(o.scheduler, o.hosts...))
+		require.Less(o.t, recoveryTime, 6*time.Second, "limit exceeded: time until the host is healthy") // One fetch at a time takes 7 s.
+	})
 }
 
 // Catching up takes less time than slow start. Heartbeats and votes are as large as on a server, so
