@@ -50,7 +50,7 @@ Each change by itself, on an earlier model with longer stalls that were the same
 
 ## The margin
 
-The mean headroom fell by 3 to 9 ms, because fewer late notices raise a coordinator's own margin. The rule stays: no variant was better in both the median and the tail. The columns are the rows of the first table.
+The mean headroom fell by 3 to 9 ms, probably because fewer late notices raise a coordinator's own margin. The rule stays: no variant was better in both the median and the tail. The columns are the rows of the first table.
 
 | margin | median; p99.99; batches late at two or more | | | |
 | --- | --- | --- | --- | --- |

@@ -29,7 +29,7 @@ A copy of the scenario kept only that phase: a node is down for 20 s and returns
 | 35f793f | | 8 | 1.69; 3.09; 4.03 | 598 | 49 | 296 |
 | b3019c0 | | 12 | 4.32; 8.17; ∞ | 163,430 | 86 | 344 |
 
-**Both builds miss, and nearly all late trades fall in episodes of slow fsyncs.** Most episodes began after about 40 s at 450 MB/s, long after the return, and once before it. So the guess that the catch-up causes them was wrong.
+**Both builds miss, and nearly all late trades fall in episodes of slow fsyncs.** Most episodes began after about 40 s at 450 MB/s, long after the return. One came before it, and only one soon after it, so the catch-up is not their main cause.
 The newer build had the worse episodes, which leaves open whether it provokes them or suffers more from them. A second series kept the data on tmpfs, and delayed every `fdatasync` and `sync_file_range` by 20 to 80 ms in its last 6 s.
 Its first three runs are void: their virtual CPUs waited 600 to 1,270 s for the host, and both builds collapsed.
 
