@@ -35,6 +35,7 @@ func init() {
 	flag.DurationVar(&s.LocalDelay, "probe-local-delay", s.LocalDelay, "one-way delay within a region")
 	flag.Float64Var(&s.StolenShare, "probe-steal", s.StolenShare, "median share of stolen CPU time")
 	flag.Float64Var(&s.PauseRate, "probe-pause-rate", s.PauseRate, "pauses of random servers per second, each of 300 ms")
+	flag.BoolVar(&s.PausesEvaluators, "probe-pause-evaluators", false, "pause the evaluator of one region after another")
 	for role := range protocol.RoleDriver {
 		flag.Float64Var(&s.CostFactors[role], fmt.Sprintf("probe-%v-factor", role), 1, "factor on the measured CPU time of that role")
 	}
@@ -55,7 +56,7 @@ func BenchmarkFullSize(b *testing.B) {
 			l.printIntervals()
 			l.waitForResults()
 			l.printLatencies()
-			trades := l.selectSamples(0, l.Duration, tradeClasses...)
+			trades := l.selectClasses(tradeClasses...)
 			b.ReportMetric(trades.getQuantile(0.9999), "p99.99-ratio")
 			b.ReportMetric(float64(l.countRefusals()), "refusals")
 			if *probeChecks {
@@ -153,12 +154,12 @@ func (l *fullSizeLoad) printLatencies() {
 	for start := time.Duration(0); start < l.Duration; start += time.Second {
 		l.selectSamples(start, start+time.Second, tradeClasses...).printQuantiles(fmt.Sprint("trades from ", start))
 	}
-	trades := l.selectSamples(0, l.Duration, tradeClasses...)
+	trades := l.selectClasses(tradeClasses...)
 	trades.printQuantiles("all trades")
-	l.selectSamples(0, l.Duration, ordinaryTrade).printQuantiles("ordinary trades")
-	l.selectSamples(0, l.Duration, hotTrade).printQuantiles("hot trades")
-	l.selectSamples(0, l.Duration, unrelatedTrade).printQuantiles("unrelated trades")
-	l.selectSamples(0, l.Duration, strictRead).printQuantiles("strict reads")
+	l.selectClasses(ordinaryTrade).printQuantiles("ordinary trades")
+	l.selectClasses(hotTrade).printQuantiles("hot trades")
+	l.selectClasses(unrelatedTrade).printQuantiles("unrelated trades")
+	l.selectClasses(strictRead).printQuantiles("strict reads")
 	answered := trades[:trades.countResults()]
 	answered.printMeanTrace("all trades")
 	answered[len(answered)*999/1000:].printMeanTrace("slowest 0.1%")
@@ -170,8 +171,9 @@ func (l *fullSizeLoad) printLatencies() {
 }
 
 func (s sampleList) printQuantiles(title string) {
-	fmt.Printf("%-16s p50 %.2f  p99 %.2f  p99.99 %.2f  max %.2f  refused %d, no result %d of %d\n",
-		title, s.getQuantile(0.5), s.getQuantile(0.99), s.getQuantile(0.9999), s.getQuantile(1), s.countRefused(), len(s)-s.countResults(), len(s))
+	if len(s) > 0 {
+		fmt.Printf("%-16s %s\n", title, s.formatQuantiles())
+	}
 }
 
 func (s sampleList) printMeanTrace(title string) {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"sort"
@@ -22,8 +23,8 @@ type fullSizeScenario struct {
 	// UnrelatedShare of the other trades are between accounts that no other trade uses.
 	UnrelatedShare float64
 	ReadShare      float64 // Strict reads, per request.
-	// Scale makes a run cheaper. It divides the number of accounts and all rates except that between the hot accounts,
-	// and multiplies the cost of each attempt and report, which about preserves the conflicts and the utilizations.
+	// Scale makes a run cheaper. It divides the rates, the number of accounts and the queues, and multiplies the cost of each
+	// attempt, report and byte, which about preserves the conflicts and the utilizations. See getHotRates for an exception.
 	Scale float64
 	// The load lasts for RampTime, in which its rate rises from a third, and then for Duration.
 	RampTime, Duration time.Duration
@@ -31,6 +32,8 @@ type fullSizeScenario struct {
 	LocalDelay  time.Duration // One way.
 	StolenShare float64       // The median over the servers.
 	PauseRate   float64       // Pauses of random servers per second, each for pauseDuration.
+	// PausesEvaluators pauses the server that is the evaluator of a region, in one region after another.
+	PausesEvaluators bool
 	// CostFactors multiplies measuredCosts, by role.
 	CostFactors [protocol.RoleCount]float64
 }
@@ -42,6 +45,15 @@ func newFullSizeScenario() fullSizeScenario {
 		GroupCount: 22, Rate: 180_000, HotRate: 9000, PairShare: 0.11, ReadShare: 0.05, Scale: 4, RampTime: 500 * millisecond, Duration: 3 * time.Second,
 		LocalDelay: 1100 * microsecond, StolenShare: 0.055, CostFactors: [...]float64{1, 1, 1, 1, 1},
 	}
+}
+
+// getHotRates returns the simulated trades per second with any hot account, and between the two. Each of the latter
+// is a hop in series, which Scale does not lengthen, so they keep their rate as far as that of an account permits.
+func (f *fullSizeScenario) getHotRates() (hotRate, pairRate float64) {
+	const maxPairShare = 0.8 // Of the trades of one hot account.
+	accountRate := f.HotRate * (1 + f.PairShare) / 2 / f.Scale
+	pairRate = max(min(f.HotRate*f.PairShare, maxPairShare*accountRate), f.HotRate*f.PairShare/f.Scale)
+	return 2*accountRate - pairRate, pairRate
 }
 
 func (f *fullSizeScenario) newProfile() profile {
@@ -118,6 +130,12 @@ func (s *script) startFullSizeLoad(scenario fullSizeScenario) *fullSizeLoad {
 	for at := time.Duration(0); l.PauseRate > 0 && at < l.Duration; at += time.Duration(float64(time.Second) / l.PauseRate) {
 		s.scheduleEvent(at, func() { drawElement(s.scheduler, s.hosts...).process.pausedUntil = s.now + pauseDuration })
 	}
+	for index := 0; l.PausesEvaluators && time.Duration(index+1)*pauseDuration <= l.Duration; index++ {
+		s.scheduleEvent(time.Duration(index)*pauseDuration, func() {
+			region := index % s.layout.RegionCount
+			s.getHost(region, s.getHost(region, 0).process.view.EvaluatorGroup).process.pausedUntil = s.now + pauseDuration
+		})
+	}
 	return l
 }
 
@@ -176,8 +194,9 @@ func (l *fullSizeLoad) drawUniqueKey() string {
 
 func (l *fullSizeLoad) drawRequest() (content txn.Request, class requestClass) {
 	keys := append(make([]string, 0, 5), l.drawZipfAccount(), l.drawZipfAccount())
-	if first := l.IntN(2); l.drawBool(l.HotRate / l.Rate) {
-		if keys[0], class = l.hotAccounts[first], hotTrade; l.drawBool(l.PairShare * l.Scale) {
+	hotRate, pairRate := l.getHotRates()
+	if first := l.IntN(2); l.drawBool(hotRate * l.Scale / l.Rate) {
+		if keys[0], class = l.hotAccounts[first], hotTrade; l.drawBool(pairRate / hotRate) {
 			keys[1] = l.hotAccounts[1-first]
 		} else if l.drawBool(0.5) { // The first key selects the home group.
 			keys[0], keys[1] = keys[1], keys[0]
@@ -225,6 +244,10 @@ func (l *fullSizeLoad) selectSamples(startTime, endTime time.Duration, classes .
 	return selected
 }
 
+func (l *fullSizeLoad) selectClasses(classes ...requestClass) sampleList {
+	return l.selectSamples(0, l.Duration, classes...)
+}
+
 func (s sampleList) getQuantile(quantile float64) float64 {
 	if len(s) == 0 {
 		return 0
@@ -245,4 +268,9 @@ func (s sampleList) countRefused() (count int) {
 // countResults returns the number of samples with a result, which are the first.
 func (s sampleList) countResults() int {
 	return sort.Search(len(s), func(i int) bool { return math.IsInf(s[i].ratio, 1) })
+}
+
+func (s sampleList) formatQuantiles() string {
+	return fmt.Sprintf("p50 %.2f  p99 %.2f  p99.99 %.2f  max %.2f  refused %d, no result %d of %d",
+		s.getQuantile(0.5), s.getQuantile(0.99), s.getQuantile(0.9999), s.getQuantile(1), s.countRefused(), len(s)-s.countResults(), len(s))
 }
