@@ -17,6 +17,8 @@
 // server: they queue during a dial of three round trips, arrive in order, and wait for a congestion window that starts small and grows only
 // while it is used.
 //
+// A scripted run may instead set profile.ServerCosts. Its nodes then have the threads and the tick of a busy server, and measured costs.
+//
 // # Phases of a seed
 //
 //   - init: 1, 3 or 5 regions with 1 to 4 groups (3% of seeds: 5 to 12) start from empty disks. Requirement: every node becomes ready.
