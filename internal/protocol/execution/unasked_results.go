@@ -43,12 +43,14 @@ func (s *substitution) retainResult(result *wire.Result) {
 	}
 }
 
-// replayResults sends the retained results of the coordinators in region, for the slots above after.
-func (e *Executor) replayResults(region int, after state.Slot) {
+// replayResults sends the retained results of the coordinators in region, whose first subscriber has executed that slot.
+// It may have had no attempt with the slow replica since the stall, so the missing results begin up to a detection time earlier.
+func (e *Executor) replayResults(region int, executed state.Slot) {
+	const detectionSlots = state.Slot(60 * time.Millisecond / state.SlotWidth)
 	var result wire.Result
 	for _, data := range [...][]byte{e.substitution.unasked.previous, e.substitution.unasked.current} {
 		for reader := wire.NewReader(data); reader.ReadResult(&result); {
-			if result.Slot > after && e.context.Layout.GetRegion(result.ID.GetCoordinator()) == region && e.throttle.maySendAnswer(region, len(result.Data)) {
+			if result.Slot+detectionSlots > executed && e.context.Layout.GetRegion(result.ID.GetCoordinator()) == region && e.throttle.maySendAnswer(region, len(result.Data)) {
 				e.outbox.sendResult(&result, true)
 			}
 		}
