@@ -39,7 +39,7 @@
 // Reads use the capacity that writes leave. A read that exceeds one of these limits waits, and is refused at once after another has waited
 // in vain:
 //
-//   - None starts while a group of its own is congested or refuses calls.
+//   - None starts while a group of its own refuses calls. While one is only congested, they get an eighth of the rate at which its attempts end.
 //   - A replica echoes each message of reads. While the least echo of 100 ms is 20 ms late, the coordinator starts 80% as many reads of
 //     that group as end.
 //   - A replica halves its window of loads for reads, down to 32 keys, while one of those takes over 60 ms, or one for an attempt over 30

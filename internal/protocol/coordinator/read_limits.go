@@ -19,13 +19,16 @@ const (
 	minReadsPerSecond = 100
 	// readBurstTime is how much of its rate a group may use at once.
 	readBurstTime = 50 * time.Millisecond
+	// A stall makes a group congested for half a second. While it refuses no call, its reads get this share of the rate at which its
+	// attempts end. A few reads that waited would only add the same load later.
+	congestedReadShare, congestedBurstTime = 0.125, 300 * time.Millisecond
 )
 
 // readLimit is the rate of the reads of one group.
 type readLimit struct {
-	perSecond float64 // 0 without a limit.
-	bucket    protocol.TokenBucket
-	probe     readProbe
+	perSecond               float64 // 0 without a limit.
+	bucket, congestedBucket protocol.TokenBucket
+	probe                   readProbe
 	// The last request for an echo of the local replica, and the last time that it has echoed.
 	echoRequestedAt, echoedTime time.Duration
 	// The rest is of the interval since startedAt.
@@ -82,16 +85,21 @@ func (c *Coordinator) takeReadCapacity(plan *txn.Plan) bool {
 		limit.hasRefused = limit.hasRefused || !hasToken
 		return hasToken
 	}
-	if slices.ContainsFunc(plan.Groups, func(group int) bool {
+	takeCongestedToken := func(group, count int) bool {
 		w := c.admission.groups[group]
+		rate := congestedReadShare * w.meanRate
+		return now >= w.queue.overloadedUntil && (now >= w.congestedUntil || limits[group].congestedBucket.Take(now, count, rate, rate*congestedBurstTime.Seconds()))
+	}
+	if slices.ContainsFunc(plan.Groups, func(group int) bool {
 		// A group that decides nothing lags without any load, and can still serve snapshots.
 		isExempt := plan.Snapshot != nil && now-c.admission.frontiers[group].observedAt > maxDecisionLag
-		return now < max(w.congestedUntil, w.queue.overloadedUntil) && !isExempt || !takeToken(&limits[group], 0)
+		return !takeCongestedToken(group, 0) && !isExempt || !takeToken(&limits[group], 0)
 	}) {
 		return false
 	}
 	for _, group := range plan.Groups {
 		takeToken(&limits[group], 1)
+		takeCongestedToken(group, 1)
 	}
 	return true
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -70,5 +71,17 @@ func TestStrictReadIgnoresAWriteAboveItsBound(t *testing.T) {
 		require.Zero(t, reply.Trace.AttemptCount, "the read is logged")
 		require.False(t, slices.ContainsFunc(reply.Result.Operations, func(output txn.OperationResult) bool { return output.Found }))
 		require.Negative(t, reply.Result.Position.Compare(s.waitForReply(write).Result.Position))
+	})
+}
+
+// The stall makes group 1 congested until about 400 ms after its end. The trades of that time are admitted, and so must a few reads be.
+func TestFewStrictReadsDoNotWaitForTheEndOfABriefCongestion(t *testing.T) {
+	runWorldScript(t, 3, func(s *script) {
+		drawRead := s.startContendedTrades(150, 2*time.Second)
+		for _, replica := range s.getReplicas(1) {
+			replica.process.runners[protocol.RoleExecution].starvedUntil = s.now + 300*millisecond
+		}
+		s.runFor(300 * millisecond)
+		s.requireWithin(1.75, s.startLoad(s.getReplicas(0), 50, time.Second, drawRead).summarizeCalls())
 	})
 }
