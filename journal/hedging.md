@@ -90,6 +90,7 @@ The standby matched copies by request ID and body. A read whose ID an earlier re
 began; `coordinator.TestHedgedReadIsAnsweredOnlyByItsOwnAttempt` reproduced that. A token issued per call by the first coordinator
 would keep the copies safe, but needs a field in attempts, results and calls. Reads now always start a new attempt. A pause then
 costs a stamped read up to one more commit latency, which is why reads are hedged without waiting until they are due.
+Logged reads [later got copies](strict-read-tail.md), if their client states that it never reuses an ID.
 
 ## Hedging early while stalls are rare
 
