@@ -83,3 +83,7 @@ does bounding the substitution of slow replicas end the feedback on real servers
 ## Third set of machines
 
 Late trades now come with bursts of slow decisions. Do the [changes to late batches](decision-tail.md) remove them on real stalls, and is a smaller or a larger margin of the stamps better for the tail?
+
+## Fourth set of machines
+
+A region's return is now the worst phase. Is that the unpaced catch-up of 22 nodes, or their activation one by one? And does [omitting redundant work](amplification-near-capacity.md) raise the highest rate without harm at 180,000 trades/s?

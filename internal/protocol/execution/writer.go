@@ -97,9 +97,11 @@ func (e *Executor) collectSlots() {
 	}
 	next, slots := e.writer.getNextWrite(), e.slots.getRange(w.collected, through)
 	// The outputs of a step wait for its end, so the slots that a stalled chain has held back take several steps.
+	// Each takes at least a fixed share, which bounds the number of steps without any output.
+	const maxRemainderRatio = 8
 	remainingCount := e.phases.limitStep(e.tuning.StepAttempts)
 	for index, s := range slots {
-		if remainingCount <= 0 && index > 0 {
+		if remainingCount <= 0 && index > len(slots)/maxRemainderRatio {
 			through, slots = slots[index-1].slot, slots[:index]
 			e.context.WakeAt(e.context.Now)
 			break
