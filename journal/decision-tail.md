@@ -24,7 +24,7 @@ None changes a rule of voting, a message or a format.
 
 ## Results
 
-All are simulated: 22 groups on the calibrated model of shared servers, 12,000 trades/s at ten times the cost each, for 4 s, with one run per cell. **None is from real machines.**
+These are simulated: 22 groups on the calibrated model of shared servers, 12,000 trades/s at ten times the cost each, for 4 s, with one run per cell.
 A temporary probe followed each batch, and gave each machine its own random source, so that both builds meet the same stalls. A cell has the figures before and after.
 A decision's time counts from the end of its slot until region 0 can know it; 94 ms is usual with four regions.
 
@@ -48,6 +48,20 @@ Each change by itself, on an earlier model with longer stalls that were the same
 | 1 and 3 | 56; 7 | 28; 2 |
 | all | 24; 0 | 6; 2 |
 
+## On separate machines
+
+One run each of `full_size_faults.toml` on 110 servers, with hot accounts, before and after. **The machines differed, and the second build also has changes to substitution and the evaluator,** so the runs isolate nothing.
+
+| window | p99.99 | late batches/s | later-phase votes/s | repeated attempts/s |
+| --- | --- | --- | --- | --- |
+| pauses; a crash | 6.51; 4.59 → **2.66**; 2.49 | 930 → 172 | 3 → 0 | 785 → 3,573 |
+| a region is down | 4.40 → **2.59** | 708 → 34 | 50 → 0 | 9,457 → 21,017 |
+| it returns; the rates are of 15 s | 3.86 → **6.17**, with trades that had no result | 771 → 1,360 | 18 → 4 | 2,430 → 20,173 |
+
+Most repeated attempts were duplicates, and one notice repeated a whole batch. That fits a slow relay which gets only its own group's part, and drops it for its own lag.
+A relay now subtracts that lag, and a slow one drops nothing. In two simulated pairs, dropped parts that all four voters had in time fell from 337 and 263 to 85 and 122, and p99.99 was 3.47 and 2.65 before, 3.38 and 2.67 after.
+Both pairs have the load of the third row above, the first with seed 2. The correction has not run on real machines.
+
 ## The margin
 
 The mean headroom fell by 3 to 9 ms, probably because fewer late notices raise a coordinator's own margin. The rule stays: no variant was better in both the median and the tail. The columns are the rows of the first table.
@@ -69,6 +83,7 @@ Half the margin for jitter, or none for an absent node, gave 2.98 and 2.76 again
 
 ## What remains
 
+- **The return of a region misses the contract, and is not traced.** While it caught up, mean execution load and bytes per server doubled, and evaluators moved up to 42 times per second. The last 4 s of that had 3,500 to 7,500 late batches each.
 - With four voters, one that stalls costs its slots a second hop, up to 190 ms, and two cost the shorter stall. Each region of the real cluster had three or four servers that lost half of their cores.
 - A batch still splits the vote if both of its relays stall, or if they differ in whether they drop it.
 - The slowest trades now wait for reports and for the hot accounts' queues after such a decision, or are hedged only when their result is due.

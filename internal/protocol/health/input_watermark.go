@@ -57,6 +57,11 @@ func (m *Monitor) AdvanceWatermark(from topology.NodeID, sendTime time.Duration)
 	return max(time.Duration(w.posted)-dueAt, 0) // The sockets of one step are read in any order.
 }
 
+// GetInputLag returns the age of the watermark of the previous step. It is valid if AdvanceWatermark has returned a delay.
+func (m *Monitor) GetInputLag() time.Duration {
+	return m.context.Now - time.Duration(m.watermark.posted)
+}
+
 // IsStallProne reports whether this node is busy, and its process or its network interface has recently stalled.
 func (m *Monitor) IsStallProne() bool {
 	return m.watermark.isBusy && m.context.Now < m.watermark.stallProneUntil

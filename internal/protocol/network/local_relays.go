@@ -66,10 +66,14 @@ func (n *Network) avoidsOwnColumn(batch *wire.Batch) bool {
 func isSmallBatch(batch *wire.Batch) bool { return !batch.IsBulk && !isLargeBatch(batch) }
 
 // dropDelayedForward reports whether a stall of its sender has left too little time for the remaining hops of the batch in forward.
-// A relay passes on a batch that it has delayed itself, because the other route is probably on time.
+// A relay's own lag does not count, and a slow one drops nothing, because the other route is probably on time.
 func (n *Network) dropDelayedForward(forward *wire.Forward, senderDelay time.Duration) bool {
-	minHeadroom := n.monitor.GetLongestDelay() + n.tuning.GetLocalInterval(n.context.Layout) + relayTimeout
-	return senderDelay > relayTimeout && n.dropLateBatch(forward.From, forward.Message.(*wire.Batch), minHeadroom)
+	c := n.context
+	if senderDelay <= relayTimeout || c.View.Health[c.Self] != wire.Healthy {
+		return false
+	}
+	minHeadroom := n.monitor.GetLongestDelay() + n.tuning.GetLocalInterval(c.Layout) + relayTimeout - n.monitor.GetInputLag()
+	return n.dropLateBatch(forward.From, forward.Message.(*wire.Batch), minHeadroom)
 }
 
 // watchForward follows the sending of forward to another column.
