@@ -56,6 +56,9 @@ type View struct {
 	// ExcessLags holds, by group, how far its local replica trails the group's median. It is Never for one that is
 	// not active or is about to stop.
 	ExcessLags []time.Duration
+	// IsContended is set while this region's execution is near its capacity and most regions have several slow nodes.
+	// The work that hides a slow node would then make further nodes slow, so the roles omit part of it.
+	IsContended bool
 	// Congestion holds, by group, its overdue partitions, nil or UnknownCongestion.
 	Congestion []*wire.Congestion
 	// CoordinatorCount is the number of nodes from which this one has recently received a batch.

@@ -253,6 +253,7 @@ func (c *Coordinator) sendBatch(calls []*call, slot state.Slot, stampedCount int
 // chooseResultRegions returns this region and the nearest others, until there are two in which every
 // node is healthy, or at least three in which every group has two healthy replicas. A pause then costs no
 // detection, because a copy is on its way. No copy of a large result would be sent, so another region would only load its disk.
+// While View.IsContended, three regions are the most.
 func (c *Coordinator) chooseResultRegions(class batchClass) uint8 {
 	context := c.context
 	regions := uint8(1) << context.Region
@@ -262,7 +263,8 @@ func (c *Coordinator) chooseResultRegions(class batchClass) uint8 {
 	hasHealthyRegion := c.isRegionHealthy(context.Region)
 	for _, region := range context.View.NearestRegions {
 		isHealthy := c.isRegionHealthy(region)
-		if regions |= 1 << region; isHealthy && hasHealthyRegion || bits.OnesCount8(regions) > 2 && c.hasTwoHealthyReplicas(regions) {
+		regions |= 1 << region
+		if hasThree := bits.OnesCount8(regions) > 2; isHealthy && hasHealthyRegion || hasThree && context.View.IsContended || hasThree && c.hasTwoHealthyReplicas(regions) {
 			break
 		}
 		hasHealthyRegion = hasHealthyRegion || isHealthy

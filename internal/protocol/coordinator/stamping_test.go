@@ -114,3 +114,15 @@ func TestResultsComeFromOneMoreRegionWhileTheNearestHasASlowNode(t *testing.T) {
 	h.submitCall(txn.Call{Request: h.newRequest(txn.Add)})
 	require.EqualValues(t, 0b1101, h.takeAttempt().batch.ResultRegions)
 }
+
+func TestContentionLimitsResultsToThreeRegions(t *testing.T) {
+	for isContended, expected := range map[bool]uint8{false: 0b11111, true: 0b1101} {
+		h := newHarness(t)
+		for region := range layout.RegionCount {
+			h.context.View.Health[layout.GetNode(region, 0)] = wire.Slow
+		}
+		h.context.View.IsContended = isContended
+		h.submitCall(txn.Call{Request: h.newRequest(txn.Add)})
+		require.Equal(t, expected, h.takeAttempt().batch.ResultRegions, "isContended=%v", isContended)
+	}
+}

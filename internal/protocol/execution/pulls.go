@@ -24,6 +24,9 @@ const (
 	// long as a third one is down, and they must not keep the later slots from being asked about.
 	minPulledSlots = 2
 	maxPulledSlots = 512
+	// While View.IsContended, an overdue report is nearly always late and not lost. A reshare after a stall
+	// then waits for contendedRepairDelay, and so does a pull from other regions unless the local replica is down.
+	contendedRepairDelay = 400 * time.Millisecond
 	// staleSlotAge is the age of a slot at its delivery from which its reports were sent long ago.
 	staleSlotAge = time.Second
 	// maxReportQueries bounds the pulls that wait for the disk. Further ones are dropped.
@@ -132,10 +135,12 @@ func (e *Executor) pullReports() {
 			p.extraSlots[group] /= 4
 		}
 	}
+	// A lost report stops the oldest slot, and a backlog does not.
+	isAdvancing := c.View.IsContended && c.Now-e.oldestSince < e.tuning.PullDelay && slices.Max(p.extraSlots) == 0
 	var slotCounts []int
 	for s := range e.listUnresolvedSlots() {
 		age := c.Now - s.deliveredAt
-		if age < e.tuning.PullDelay && c.ClusterTime-age-s.slot.GetEndTime() < staleSlotAge {
+		if (age < e.tuning.PullDelay || isAdvancing) && c.ClusterTime-age-s.slot.GetEndTime() < staleSlotAge {
 			break
 		}
 		if slotCounts == nil {
@@ -187,7 +192,7 @@ func (p *puller) pullSlot(s *slotState, slotCounts []int) {
 		c.Counters[protocol.ReportPulls]++
 		slices.Sort(message.IDs) // Other tasks can lie between the attempts of a stub.
 		c.Send(local, protocol.RoutePaced, message)
-		if pull.count++; pull.count > 1 || c.View.Health[local] != wire.Healthy {
+		if pull.count++; p.needsRemotePull(s, pull) {
 			pull.repeatAt += min(max(c.View.GetMaxRoundTrip(), (c.Now-s.deliveredAt)/4), maxPullInterval)
 			for _, region := range c.View.NearestRegions {
 				if slices.Sort(remoteIDs[region]); len(remoteIDs[region]) > 0 {
@@ -196,6 +201,16 @@ func (p *puller) pullSlot(s *slotState, slotCounts []int) {
 			}
 		}
 	}
+}
+
+// needsRemotePull reports whether pull, which has just asked the local replica, also asks the other regions.
+func (p *puller) needsRemotePull(s *slotState, pull *groupPull) bool {
+	c := p.context
+	health := c.View.Health[c.GetLocalReplica(pull.group)]
+	if c.View.IsContended && health <= wire.Slow && c.Now-s.deliveredAt < contendedRepairDelay {
+		return false
+	}
+	return pull.count > 1 || health != wire.Healthy
 }
 
 // mayPullFrom reports whether the replica of group in another region is asked for its report of t. A region

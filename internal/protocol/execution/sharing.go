@@ -33,6 +33,9 @@ const (
 	// the windowSlotCount slots by which the reports of a substitute may be late.
 	hotWindowFactor = 4
 	windowSlotCount = state.Slot(250 * time.Millisecond / state.SlotWidth)
+	// While View.IsContended, a backlog blocks many tasks that are in no long chain. A task in shorter queues
+	// than minContendedQueueLength is then shared only as the blocker of another.
+	minContendedQueueLength = 4
 	// maxSharedBytes bounds the program and the values that one task shares.
 	maxSharedBytes = 32 << 10
 )
@@ -161,7 +164,9 @@ func (s *sharing) findChainedTasks(group int, delay time.Duration) {
 			c.WakeAt(deadline)
 			break
 		}
-		s.candidates.pushHandle(h)
+		if !c.View.IsContended || h.task.isInLongQueue() {
+			s.candidates.pushHandle(h)
+		}
 	}
 	if 2*list.start >= len(list.tasks) {
 		list.tasks, list.start = slices.Delete(list.tasks, 0, list.start), 0
@@ -188,7 +193,11 @@ func (e *Executor) shareTasks() {
 	}
 	isStalled := s.hasLostChain
 	if len(s.shared) > 0 {
-		deadline := max(s.shared[0].sharedAt+reshareInterval, s.advancedAt+reshareInterval<<min(s.reshareCount, maxReshareShift))
+		firstDelay := reshareInterval
+		if e.context.View.IsContended {
+			firstDelay = contendedRepairDelay
+		}
+		deadline := max(s.shared[0].sharedAt+firstDelay, s.advancedAt+reshareInterval<<min(s.reshareCount, maxReshareShift))
 		if isStalled = isStalled || now >= deadline; !isStalled {
 			e.context.WakeAt(deadline)
 		}
@@ -231,6 +240,15 @@ func (s *sharing) advanceShareWindow() {
 	}
 }
 
+func (t *task) isInLongQueue() bool {
+	for i := range t.links {
+		if p := t.links[i].partition; p != nil && p.queueLength >= minContendedQueueLength {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *task) isBlocked() bool {
 	for i := range t.links {
 		if !t.links[i].granted {
@@ -251,7 +269,7 @@ func (s *sharing) updateEvaluators(isStalled bool) (needsReshare bool) {
 		nodes = append(nodes, c.GetLocalReplica(c.View.EvaluatorGroup))
 	}
 	for _, sub := range s.substitution.subscribers {
-		if !slices.Contains(nodes, sub.evaluator) {
+		if !slices.Contains(nodes, sub.evaluator) && s.substitution.needsEvaluatorInput(c.Layout.GetRegion(sub.node), c.Group) {
 			nodes = append(nodes, sub.evaluator)
 		}
 	}

@@ -102,7 +102,7 @@ func (e *Executor) pollSubscriptions() {
 		if c.Now >= current.renewAt+renewalInterval || current.evaluator != c.View.EvaluatorGroup {
 			for _, sent := range s.sent {
 				if sent.group == group && sent.maxSlot > e.executed {
-					s.copyToEvaluator(sent.message)
+					s.copyToEvaluator(group, sent.message)
 				}
 			}
 		}
@@ -162,9 +162,19 @@ func (e *Executor) handleSubscription(from topology.NodeID, subscription *wire.S
 	}
 }
 
+// needsEvaluatorInput reports whether other nodes supply what the replica of group in region, which has substitutes, would
+// send to its evaluator. While View.IsContended the evaluator has no time for copies, and a slow replica still sends its own input.
+func (s *substitution) needsEvaluatorInput(region, group int) bool {
+	c := s.context
+	return !c.View.IsContended || c.View.Health[c.Layout.GetNode(region, group)] > wire.Slow
+}
+
 // copyToEvaluator passes on a message for a local replica that has substitutes. That replica would forward the reports
 // of the tasks that it shares. A substitute gets them only from this region, so they would take a round trip.
-func (s *substitution) copyToEvaluator(message *wire.Reports) {
+func (s *substitution) copyToEvaluator(group int, message *wire.Reports) {
+	if !s.needsEvaluatorInput(s.context.Region, group) {
+		return
+	}
 	if c := s.context; c.Now >= s.highVolumeUntil {
 		c.Send(c.GetLocalReplica(c.View.EvaluatorGroup), protocol.RoutePaced, &wire.Reports{Route: wire.RouteEvaluator, Data: message.Data})
 	}
@@ -183,7 +193,7 @@ func (s *substitution) serveSubscribers(group int, maxSlot state.Slot, message *
 		}
 	}
 	if c.Now < s.subscriptions[group].renewAt {
-		s.copyToEvaluator(message)
+		s.copyToEvaluator(group, message)
 	}
 	s.sent, s.sentSize = append(s.sent, sentReports{group, maxSlot, c.Now, message}), s.sentSize+len(message.Data)
 	for len(s.sent) > 0 && (c.Now-s.sent[0].sentAt > replayRetention || s.sentSize > c.GetQueueBytes(protocol.AnswerShare)/2) {

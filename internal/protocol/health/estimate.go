@@ -52,6 +52,7 @@ func (m *Monitor) updateHealth(view *protocol.View) {
 		}
 	}
 	view.Connected = connectedCount > len(m.column)/2
+	m.updateContention(view)
 	m.updatePaths(view)
 	m.confirmTime(view)
 	m.chooseEvaluator(view)

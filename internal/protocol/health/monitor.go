@@ -85,6 +85,7 @@ type Monitor struct {
 	proposedAt                 time.Duration
 	evaluatorHealthyAt         time.Duration
 	pathsRequestedAt           time.Duration
+	contention                 contention
 
 	updatedAt, groupSentAt, delaysUpdatedAt, probedAt, resumedAt time.Duration
 	congestionChanged, isLocalListDue                            bool
