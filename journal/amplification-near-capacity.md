@@ -5,7 +5,7 @@
 110 shared servers carried 240,000 trades/s without a refusal, at an execution utilization of 0.46. At 300,000 they collapsed within two seconds, although the useful work needs about 0.57.
 Shared attempts rose from 450,000 to 1,250,000 per second, report pulls from 15,000 to 400,000, and a node's traffic from 42 to 74 MB/s.
 
-All figures below are from `BenchmarkFullSize`, with one run of 2 s each. Runs from 270,000 trades/s have `-probe-scale 8`, which overstates the cost of the trades between the hot accounts.
+The figures of the next two sections are from `BenchmarkFullSize`, with one run of 2 s each. Runs from 270,000 trades/s have `-probe-scale 8`, which overstates the cost of the trades between the hot accounts.
 A change of any rule changes a seed's whole course, so differences of 0.2 in a p99 can be noise. Latencies are in round trips.
 
 ## Cause
@@ -52,8 +52,17 @@ The share needs no new message, because heartbeats carry the queue delay. The sl
 
 Without the rules for pulls and reshares, seeds 3 and 4 at 300,000 had a p99 of 3.70 and 3.98, with 567 and 79 refusals.
 
+## On 110 servers
+
+One run each, with steps of 10 s to 240,000, 270,000, 300,000 and 330,000 trades/s. The flag was off at 180,000 and 240,000, and on in some regions at 270,000.
+
+| build | late trades | without a result | first step with late trades |
+| --- | --- | --- | --- |
+| without the flag | 2,070,000 | 493,000 | 270,000; it collapsed at 300,000 |
+| with it | 455,000 | 60,000 | 300,000 |
+
 ## Limits
 
-The flag prevents the refusals at 300,000 trades/s, but **the p99.99 there still exceeds 2.5.** The busiest node's execution is saturated while the mean is 0.67.
+In the simulator the flag prevents the refusals at 300,000 trades/s, but **the p99.99 there still exceeds 2.5.** The busiest node's execution is saturated while the mean is 0.67.
 While the flag holds, a chain over many short queues costs a hop per attempt, and a lost chain or a report that only another region has is repaired up to 300 ms later.
 Hedges add 3 to 6% to the attempts, and the flag does not limit them.
