@@ -53,6 +53,7 @@ type Client struct {
 	// recentRequestBytes counts from rateMeasuredAt.
 	recentRequestBytes int
 	rateMeasuredAt     time.Duration
+	requestCountAtRate int // requestCount at rateMeasuredAt.
 	retries            retryHeap
 	unrouted           []attempt // Wait for a connection, oldest first.
 	refused            []*call   // See deliverRefusal.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/forestamp/forestamp/internal/format/apicodec"
 )
@@ -14,6 +15,9 @@ import (
 // requestsPerDiscovery is the number of requests without a standby after which a client connects to other regions.
 // The rate of those handshakes then follows the load, and not the number of clients.
 const requestsPerDiscovery = 64
+
+// requestsPerFallbackSecond is the rate of requests for which a client without local nodes connects to one more node of each other region.
+const requestsPerFallbackSecond = 1000
 
 var errOtherCluster = errors.New("the node is not in the cluster of the listed endpoints")
 
@@ -29,7 +33,7 @@ func (s *sharedClusterID) getID() string {
 
 // recordNode follows a message in which e names its node. It may disconnect e.
 func (c *Client) recordNode(e *endpoint, header apicodec.Header) {
-	e.node = *header.Node
+	e.node, e.replicaAddresses = *header.Node, header.Node.ReplicaAddresses
 	if !e.isDiscovered {
 		c.cluster.recordID(e.address, e.node.ClusterID)
 	} else if e.node.ClusterID == "" && header.IsUnavailable { // It may join any cluster. If available, it runs an earlier release.
@@ -105,6 +109,25 @@ func (c *Client) discoverReplicas() {
 	} else if c.requestCount-c.requestCountWithStandby >= requestsPerDiscovery {
 		c.requestCountWithStandby = c.requestCount
 		for _, address := range last.node.ReplicaAddresses {
+			c.addDiscoveredEndpoint(address, true)
+		}
+	}
+}
+
+// discoverMoreReplicas extends the fallbacks of discoverReplicas while no local node is usable. Those are the replicas
+// of one group, which a whole region's requestsPerSecond would overload in every region.
+func (c *Client) discoverMoreReplicas(requestsPerSecond int, now time.Duration) {
+	if c.isClosed || !slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return e.isFallback }) ||
+		slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return e.isFallback && !e.isDiscovered || !e.isFallback && e.isUsable(now) }) {
+		return
+	}
+	groupCount := requestsPerSecond / requestsPerFallbackSecond
+	for _, e := range c.endpoints {
+		if e.isFallback || groupCount == 0 {
+			continue
+		}
+		groupCount--
+		for _, address := range e.replicaAddresses {
 			c.addDiscoveredEndpoint(address, true)
 		}
 	}

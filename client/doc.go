@@ -44,7 +44,8 @@
 // rules apply with the fastest region first.
 //
 // Without FallbackEndpoints, a client that has sent 64 requests while only one of its region's several nodes is available takes that node's
-// replicas as fallbacks, and keeps them. DisableHedging prevents that.
+// replicas as fallbacks, and keeps them. While no local node is usable, it adds those of one more node for each 1,000 requests per second.
+// DisableHedging prevents both.
 //
 // # Slow nodes
 //

@@ -50,7 +50,8 @@ type endpoint struct {
 	connectionErr error
 	// requestCountAtFailure is Client.requestCount at the end of the last session or dial.
 	requestCountAtFailure int
-	region                *region // Nil until the first connection.
+	region                *region  // Nil until the first connection.
+	replicaAddresses      []string // The last node.ReplicaAddresses, which outlast the session.
 	connectionState
 
 	unreportedLatencies []apicodec.Latency

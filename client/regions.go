@@ -126,7 +126,7 @@ func (c *Client) isLateDelay(e *endpoint, step step, delay time.Duration) bool {
 	return len(c.regions) > 1 && (step != stepResult || e.isLagging) && delay-e.region.getDistance(step) > max(e.commitLatency, minLateDelay)
 }
 
-// addStreams requests the connections that the remote regions would need for the recent load.
+// addStreams requests the nodes and connections that the remote regions would need for the recent load.
 func (c *Client) addStreams(now time.Duration) {
 	elapsed := now - c.rateMeasuredAt
 	if elapsed < rateInterval {
@@ -141,5 +141,6 @@ func (c *Client) addStreams(now time.Duration) {
 			}
 		}
 	}
-	c.rateMeasuredAt, c.recentRequestBytes = now, 0
+	c.discoverMoreReplicas(int(float64(c.requestCount-c.requestCountAtRate)/elapsed.Seconds()), now)
+	c.rateMeasuredAt, c.recentRequestBytes, c.requestCountAtRate = now, 0, c.requestCount
 }
