@@ -156,3 +156,29 @@ func TestClientDiscoversTheReplicasOfEachLastNode(t *testing.T) {
 		region.connectNode(1 - lastIndex)
 	}
 }
+
+func TestClientWithoutLocalNodesUsesMoreGroupsAtAHigherRate(t *testing.T) {
+	const nodeCount = 6
+	for interval, expectedCount := range map[time.Duration]int{2 * time.Millisecond: 1, 300 * time.Microsecond: 3, 100 * time.Microsecond: nodeCount} {
+		region := newScriptedRegion(t, nodeCount, Options{Dialer: func(ctx context.Context, _ string) (net.Conn, error) {
+			<-ctx.Done()
+			return nil, errors.New("unreachable")
+		}})
+		for index, e := range region.endpoints {
+			node := e.node
+			node.ReplicaAddresses = []string{fmt.Sprintf("replica%d:1", index)}
+			if region.sendMessage(index, apicodec.Header{Node: &node}); index > 0 {
+				region.disconnectNode(index)
+			}
+		}
+		region.runLoad(2*requestsPerDiscovery*time.Millisecond, nil)
+		require.Len(t, region.endpoints, nodeCount+1)
+		region.disconnectNode(0)
+		for range 2500 * time.Millisecond / interval {
+			region.submitWrite()
+			region.advanceTime(interval)
+		}
+		require.Len(t, region.endpoints, nodeCount+expectedCount, "interval=%v", interval)
+		require.NoError(t, region.Close())
+	}
+}
