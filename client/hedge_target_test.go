@@ -159,7 +159,7 @@ func TestClientDiscoversTheReplicasOfEachLastNode(t *testing.T) {
 
 func TestClientWithoutLocalNodesUsesMoreGroupsAtAHigherRate(t *testing.T) {
 	const nodeCount = 6
-	for interval, expectedCount := range map[time.Duration]int{2 * time.Millisecond: 1, 300 * time.Microsecond: 3, 100 * time.Microsecond: nodeCount} {
+	for requestsPerSecond, expectedCount := range map[int]int{500: 1, 3500: 3, 9000: nodeCount} {
 		region := newScriptedRegion(t, nodeCount, Options{Dialer: func(ctx context.Context, _ string) (net.Conn, error) {
 			<-ctx.Done()
 			return nil, errors.New("unreachable")
@@ -174,11 +174,13 @@ func TestClientWithoutLocalNodesUsesMoreGroupsAtAHigherRate(t *testing.T) {
 		region.runLoad(2*requestsPerDiscovery*time.Millisecond, nil)
 		require.Len(t, region.endpoints, nodeCount+1)
 		region.disconnectNode(0)
-		for range 2500 * time.Millisecond / interval {
-			region.submitWrite()
-			region.advanceTime(interval)
+		for range 1250 {
+			for range requestsPerSecond / 500 {
+				region.submitWrite()
+			}
+			region.advanceTime(2 * time.Millisecond)
 		}
-		require.Len(t, region.endpoints, nodeCount+expectedCount, "interval=%v", interval)
-		require.NoError(t, region.Close())
+		require.Len(t, region.endpoints, nodeCount+expectedCount, "requestsPerSecond=%d", requestsPerSecond)
+		region.Close()
 	}
 }

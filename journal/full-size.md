@@ -87,3 +87,7 @@ Late trades now come with bursts of slow decisions. Do the [changes to late batc
 ## Fourth set of machines
 
 A region's return is now the worst phase. Is that the unpaced catch-up of 22 nodes, or their activation one by one? And does [omitting redundant work](amplification-near-capacity.md) raise the highest rate without harm at 180,000 trades/s?
+
+## Fifth set of machines
+
+Do three consecutive verified runs of the final code hold the contract, and `full_size_faults.toml`? What does `mission.toml` reach on 30 servers?

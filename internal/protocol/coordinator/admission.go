@@ -19,6 +19,8 @@ const (
 	// A window of a group, or of a partition, never falls below this cost.
 	minGroupWindow     = 32
 	minPartitionWindow = 4
+	// The coordinators of a region together always get minRegionWindow. So few calls are no backlog, and a slow disk delays fewer just as long.
+	minRegionWindow = 128
 	// rateMemory spans several latencies. Waiting calls fill a window at once, so their results come in bursts, whose rate is not sustainable.
 	rateMemory = 700 * time.Millisecond
 	noLimit    = 1 << 29
@@ -370,7 +372,7 @@ func (c *Coordinator) adjustWindows() {
 	}
 	for group := range a.groups {
 		c.updateDemand(group, elapsed)
-		adjust(a.groups[group], c.getGroupDelay(group), minGroupWindow, c.getBaseWindow(group))
+		adjust(a.groups[group], c.getGroupDelay(group), max(minGroupWindow, getCoordinatorShare(minRegionWindow, context.View.CoordinatorCount)), c.getBaseWindow(group))
 	}
 	// A read loads only some regions, so its group's delay may not show it. Its latency does. It gets
 	// twice the allowance, because the transfers take time of their own.
