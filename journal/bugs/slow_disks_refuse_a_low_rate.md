@@ -6,6 +6,6 @@ The test had passed only by its seed: 13 of 60 seeds failed before that change, 
 **Cause.** The slow reads make the group count as congested, and its window shrinks to 32 calls plus the completion rate times the latency that the contract allows. A call takes a second
 however few are in flight, so the window of one of ten coordinators was about what the load needed.
 
-**Fix.** A region's coordinators together always get 128 calls, which no replica takes for a backlog. Clusters with 20 coordinators or more keep the floor of 32.
+**Fix.** The floor is 640 calls over all coordinators, which no replica takes for a backlog, and between 32 and 64 for each. Clusters with 20 coordinators or more are unchanged.
 
 **Result.** 2 of the 60 seeds still fail, and the test's own passes unchanged. The rest belongs to the open bug `cold_data_refusals`: a window should follow the latency of an unloaded group, not that of the contract.

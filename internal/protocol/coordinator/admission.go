@@ -19,8 +19,8 @@ const (
 	// A window of a group, or of a partition, never falls below this cost.
 	minGroupWindow     = 32
 	minPartitionWindow = 4
-	// The coordinators of a region together always get minRegionWindow. So few calls are no backlog, and a slow disk delays fewer just as long.
-	minRegionWindow = 128
+	// The windows of a group total minTotalWindow, up to twice minGroupWindow each. So few calls are no backlog, and a slow disk delays fewer just as long.
+	minTotalWindow = 640
 	// rateMemory spans several latencies. Waiting calls fill a window at once, so their results come in bursts, whose rate is not sustainable.
 	rateMemory = 700 * time.Millisecond
 	noLimit    = 1 << 29
@@ -370,9 +370,10 @@ func (c *Coordinator) adjustWindows() {
 			w.queue.overloadedUntil = max(w.queue.overloadedUntil, w.congestedUntil)
 		}
 	}
+	minLimit := min(max(minTotalWindow/max(context.View.CoordinatorCount, 1), minGroupWindow), 2*minGroupWindow)
 	for group := range a.groups {
 		c.updateDemand(group, elapsed)
-		adjust(a.groups[group], c.getGroupDelay(group), max(minGroupWindow, getCoordinatorShare(minRegionWindow, context.View.CoordinatorCount)), c.getBaseWindow(group))
+		adjust(a.groups[group], c.getGroupDelay(group), minLimit, c.getBaseWindow(group))
 	}
 	// A read loads only some regions, so its group's delay may not show it. Its latency does. It gets
 	// twice the allowance, because the transfers take time of their own.
