@@ -15,10 +15,13 @@ those commits tried and removed survive only as their descriptions here.
 - [Cluster time](cluster-time.md)
 - [Roles instead of one event loop](roles.md)
 - [Hot accounts that trade with each other](hot-accounts.md)
+- [The evaluator's hand-over, and a bound on substitution](evaluator-hand-over.md)
+- [The evaluator's cost](evaluator-cost.md)
 - [Execution on several cores](execution-lanes.md)
 - [Blocked attempts in a group's outage](group-outage.md)
 - [Positions](positions.md)
 - [Reads without the log](reads-without-the-log.md)
+- [The tail of strict reads](strict-read-tail.md)
 - [Time and ranges in transactions](time-and-ranges.md)
 - [Deleting a prefix](delete-prefix.md)
 - [System rows and the cluster state](system-rows.md)
@@ -56,12 +59,15 @@ those commits tried and removed survive only as their descriptions here.
 - [The API's pools, or two traffic classes](api-pools.md)
 - [The Go client under overload](client-overload.md)
 - [Overload by substitution](substitution-storm.md)
+- [Redundant work near the capacity](amplification-near-capacity.md)
+- [The slowest decisions on shared machines](decision-tail.md)
 - [Latency heuristics and their tests](heuristics.md)
 
 ## Network
 
 - [Grid routing or direct sends](grid-or-direct.md)
 - [Bytes between regions](cross-region-bytes.md)
+- [The cost of many groups](cost-of-many-groups.md)
 - [Packet loss](packet-loss.md)
 - [Lookups, dials and keepalives](dialing.md)
 
@@ -108,6 +114,9 @@ those commits tried and removed survive only as their descriptions here.
 - [What the correctness fixes cost](cost-of-fixes.md)
 - [Real machines](real-machines.md)
 - [Thirty servers](thirty-servers.md)
+- [The main job at full size](full-size.md)
+- [Where CPU time rose after 35f793f](cpu-regressions.md)
+- [One host, against the fifth release](against-the-fifth-release.md)
 - [Runs of the third release](third-release-runs.md)
 - [Runs of the fifth release](fifth-release-runs.md)
 - [What the fixes of version 6 cost](cost-of-version-6.md)
@@ -119,6 +128,7 @@ those commits tried and removed survive only as their descriptions here.
 ## Testing
 
 - [Deterministic simulation](simulation.md)
+- [Calibration of the simulator](simulator-calibration.md)
 - [Seeds that replace a running process](replacement-seeds.md)
 - [The simulator lacked the leases of a snapshot](simulated-snapshot-leases.md)
 - [History checker](history-checker.md)

@@ -80,14 +80,89 @@ No run disabled sharing or substitution, so their shares of the cause are not se
 The simulator needs two changes together to avoid the episodes: a cheaper evaluator, and a hand-over without a budget. It has no exact model of a saturated tunnel. So:
 does bounding the substitution of slow replicas end the feedback on real servers, and what does each rule gain by itself?
 
+The servers lost 0.4 to 0.7 cores. With the cheaper evaluator, duplex connections and no budget, three runs at 180,000 trades/s had no refusal, and a p99.99 of 2.95, 2.77 and 2.91.
+In two of them most late trades came from a load machine that had lost half of its cores. [The variants](evaluator-hand-over.md) differed little in latency.
+`full_size_faults.toml` had 4.2, 6.5, 4.6, 4.4 and 3.9, with 1,500 to 2,900 slow decisions per second while the region was down. At 240,000 trades/s nothing was refused, and 300,000 collapsed.
+No run of this set, or of the next two, was verified.
+
 ## Third set of machines
 
 Late trades now come with bursts of slow decisions. Do the [changes to late batches](decision-tail.md) remove them on real stalls, and is a smaller or a larger margin of the stamps better for the tail?
+
+One run changed the margin every 6 s, four times each. The figures are medians over seconds.
+
+| margin | median | p99 | late trades |
+| --- | --- | --- | --- |
+| **as it is** | 1.40 | 1.85 | 19 |
+| half of that for jitter | 1.38 | 1.86 | 848 |
+| half, and none for a coordinator's lateness | 1.38 | 2.18 | 208,018, and refusals |
+| 12 ms more | 1.45 | 1.88 | 16 |
+
+`full_size_faults.toml` had 2.41, 2.66, 2.49, 2.59 and 6.17, with a tenth of the slow decisions. With three times the hot load, two starved load machines made 304,000 trades late, and 12,258 had no result.
 
 ## Fourth set of machines
 
 A region's return is now the worst phase. Is that the unpaced catch-up of 22 nodes, or their activation one by one? And does [omitting redundant work](amplification-near-capacity.md) raise the highest rate without harm at 180,000 trades/s?
 
+A region was down for 15 s. Each row is one run, with the p99.99 of the other regions. The first load of the data timed out, and a run that was to compare the omissions at 180,000 trades/s did not start.
+
+| variant | while it is down | from its start |
+| --- | --- | --- |
+| catch-up at 2.5 times real time, and activation only with most of the region | 2.51 | 9.62 |
+| as it was | 3.28 | 4.35 |
+| [its clients spread over all groups](bugs/lost_region_overloads_one_group.md), and fewer needless re-stamps | 2.62 | 2.68 |
+| the same without the omissions; more time was stolen, and the region's clients took no fallback | 3.42 | ∞ |
+
+**Pacing was a wrong guess:** it prolonged the time with four voters. The counters of single nodes then showed one group with seven times the calls of the others.
+
 ## Fifth set of machines
 
 Do three consecutive verified runs of the final code hold the contract, and `full_size_faults.toml`? What does `mission.toml` reach on 30 servers?
+
+19f672c on one store, in this order. The servers lost 0.3 to 0.5 cores, and none was replaced. **Two load machines were replaced after run 1,** which did not end their stalls.
+Runs 1 to 7 and the faults kept money, items and receipts, with 5 s of history and no comparison of the replicas. No trade of runs 1 to 7 was refused.
+
+| run | p99.99 of regions 0 to 4 | late trades | strict reads | latest send of a generator, ms | µs per trade |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 2.11, 1.94, 1.89, 1.82, **3.92** | 20,412 | 3.75 | 450 | 483 |
+| 2 | 2.17, 1.94, 1.90, 1.96, 1.91 | 0 | 2.30 | 69 | 492 |
+| 3 | **2.94**, 2.50, 2.39, 2.43, 2.28 | 1,734 | 2.52 | 122 | 495 |
+| 4 | 2.26, 2.30, 2.10, **4.89**, 2.12 | 83,797 | 4.61 | 532 | 503 |
+| `full_size_faults.toml`, by check | 2.02, 1.85, 2.21, 2.27, **3.56** | | | 126 | 495 |
+| three times the hot load for 30 s, not verified | 2.20, 2.24, 2.00, 2.11, 2.06 | 0 | 2.32 | 39 | 513 |
+| 5 | 1.96, 1.93, 1.86, 1.91, 1.83 | 0 | 2.27 | 86 | 530 |
+| 6 | 2.09, 2.04, 1.77, 1.94, **2.74** | 3,407 | 2.56 | 266 | 516 |
+| 7 | 2.25, 2.18, 1.89, 2.13, 1.96 | 12 | 2.37 | 111 | 525 |
+| 240,000, 270,000, 300,000 and 330,000, for 7 to 10 s each, not verified | 2.06, 1.81, 1.90, 2.44, by step | 23 | 2.25 | 52 | 388 |
+| 360,000 for 24 s, not verified | **∞** | 647,750, of which 172,665 without a result | ∞ | 820 | 387 |
+
+Three of seven runs passed, and no three in a row.
+
+### Where the time goes now
+
+Run 5. The links allow 0.88 to 1.00 round trips, or about 168 ms on average. Half of the trades had ended after 1.26 round trips, 99% after 1.62, 99.99% after 1.91 and the last after 2.37.
+
+| mean ms per trade | total | headroom | votes | execution queue | reports | hedge and other |
+| --- | --- | --- | --- | --- | --- | --- |
+| all | 227 | 110 | 86 | 4 | 11 | 17 |
+| slowest 0.01% | 331 | 117 | 83 | 39 | 28 | 63 |
+
+| per server, of 4 cores | median | 90th percentile | maximum |
+| --- | --- | --- | --- |
+| the server | 0.86 | 0.96 | 1.17 |
+| the tunnel's process | 0.41 | 0.45 | 0.51 |
+| waiting for the disk | 0.04 | 0.07 | 0.09 |
+| stolen | 0.32 | 0.83 | 1.49 |
+| idle | 1.76 | 2.06 | 2.29 |
+| utilization of execution | 0.22 | 0.33 | 0.55 |
+| MB/s to peers | 25 | 31 | 37 |
+
+The machines still mostly wait, for the links. The slowest trades waited for a report or a queue (54%), for another region's result (21%) or for a hedge (14%).
+
+### What stands in the way
+
+- **The load machines.** Runs 1, 4 and 6 failed only in the region whose generator had stalled for 270 to 530 ms. That counts as latency, and no server can hide it.
+- **One vote that needs a second phase.** In run 3 a single slot did, the only one in the seconds around it. The hot accounts then waited about 250 ms in every region, and 752 trades of region 0 were late, where 356 are allowed.
+  Only reports that do not wait for an undecided predecessor would remove that.
+- **A region's return.** Its nodes become active one by one, with substitutes for the rest. In that second the shared attempts tripled and slow decisions rose to 450. The cause is not isolated.
+- **360,000 trades/s.** Execution was 0.54 busy on average, but late trades waited 430 ms for it. In the simulator it is saturated on the nodes that lose CPU time.

@@ -23,6 +23,7 @@ all its evaluators. Counted once for each evaluator, that reached 8 to 16 millio
 - A reshare goes only to the evaluator that needs it.
 - The replicas of a region reshare at most 24,000 tasks per second to their own evaluator, and as many to remote ones. That is about the
   usual input of one evaluator at this load; no other value was tried.
+  At 22 groups that budget caused a collapse itself, and it [is deleted](evaluator-hand-over.md).
 - A report that a pull brings from another region before a healthy local replica has made it causes a reshare, at most every 500 ms.
 
 ## Runs
