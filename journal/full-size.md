@@ -166,3 +166,11 @@ The machines still mostly wait, for the links. The slowest trades waited for a r
   Only reports that do not wait for an undecided predecessor would remove that.
 - **A region's return.** Its nodes become active one by one, with substitutes for the rest. In that second the shared attempts tripled and slow decisions rose to 450. The cause is not isolated.
 - **360,000 trades/s.** Execution was 0.54 busy on average, but late trades waited 430 ms for it. In the simulator it is saturated on the nodes that lose CPU time.
+
+### Thirty servers
+
+`mission.toml` ran once on 19f672c, on 30 other servers of 8 cores. They lost 1.0 core on average, and three load machines about 2. It kept money, items and receipts, with 5 s of history.
+Of 109 million trades, 141,447 had no result and 2.6 million were late, 1.6 million of them in the region of the worst load machine. The median was 1.36.
+
+Most episodes of refusals came while the servers lost 1.2 to 1.6 cores, with execution 0.7 to 0.75 busy on average. Evaluators stayed under 0.4 threads per region in the seconds that were inspected, and pulls under 10,000 per second.
+So the feedback of the first set did not appear. Six groups lack the capacity of execution, which more groups have.
