@@ -41,10 +41,10 @@ func IsReadAfterWrite(result *txn.Result, version uint64) bool {
 	return result.Position.GetSlot() > version>>txn.VersionIndexBits
 }
 
-// NewJoinRequest returns a request without an ID that gives row, the gate of a joining group, the settings of
-// reference, the gate of group 0, which was read later. It is nil if nothing must change. A freeze or an unfreeze
-// that knows the group writes row itself, and is then not overridden.
-func NewJoinRequest(row, reference txn.Row) (*txn.Request, error) {
+// NewJoinRequest returns a request without an ID that gives row, the gate of a joining group, the settings of reference, the gate
+// of group 0, which was read later. If isSkippedByFreeze, it writes row even without a change, so that no delayed request of an earlier
+// call applies. Otherwise a freeze or an unfreeze writes row itself and is not overridden, and the request is nil if nothing must change.
+func NewJoinRequest(row, reference txn.Row, isSkippedByFreeze bool) (*txn.Request, error) {
 	gate, err := DecodeGate(row.Value)
 	if err != nil {
 		return nil, err
@@ -53,10 +53,10 @@ func NewJoinRequest(row, reference txn.Row) (*txn.Request, error) {
 	if err != nil {
 		return nil, err
 	}
-	if row.Version != 0 {
+	if row.Version != 0 && !isSkippedByFreeze {
 		expected.IsFrozen, expected.IsClosed = gate.IsFrozen, gate.IsClosed
 	}
-	if expected.MinRestoreEpoch = max(expected.MinRestoreEpoch, gate.MinRestoreEpoch); proto.Equal(expected, gate) {
+	if expected.MinRestoreEpoch = max(expected.MinRestoreEpoch, gate.MinRestoreEpoch); proto.Equal(expected, gate) && !isSkippedByFreeze {
 		return nil, nil
 	}
 	return newGateRequest(row, expected)

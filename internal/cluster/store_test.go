@@ -88,13 +88,17 @@ func TestJoiningGroupIsNotPreparedUntilItHasPassedTheSlotOfTheState(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		const stateSlot = 1000
 		coordinator := newMockCoordinator(0)
-		coordinator.rows[cluster.StateKey], coordinator.readSlot = txn.Row{Version: stateSlot << txn.VersionIndexBits}, stateSlot-1
 		store := cluster.NewStore(coordinator, layout)
+		addJoiningGroup(t, store, cluster.FirstVersion)
+		coordinator.rows[cluster.StateKey] = txn.Row{Value: coordinator.rows[cluster.StateKey].Value, Version: stateSlot << txn.VersionIndexBits}
+		coordinator.readSlot = stateSlot - 1
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		require.ErrorContains(t, store.PrepareJoiningGroup(ctx, 3), "its slot 999 trails the last update of the cluster state")
+		_, err := store.PrepareJoiningGroup(ctx, 3)
+		require.ErrorContains(t, err, "its slot 999 trails the last update of the cluster state")
 		coordinator.readSlot = stateSlot + 1
-		require.NoError(t, store.PrepareJoiningGroup(t.Context(), 3))
+		_, err = store.PrepareJoiningGroup(t.Context(), 3)
+		require.NoError(t, err)
 	})
 }
 

@@ -149,9 +149,10 @@ func GetNextStep(state *State) (kind StepKind, group int) {
 	return StepAdvance, 0
 }
 
-// ActivateGroup lets shards move to group, if that is the next step.
-func ActivateGroup(state *State, group int) {
-	if kind, next := GetNextStep(state); kind == StepActivate && next == group {
+// ActivateGroup lets shards move to group, if that is the next step and no freeze or unfreeze has
+// skipped the group since Store.PrepareJoiningGroup returned skippedFreezeCount.
+func ActivateGroup(state *State, group int, skippedFreezeCount uint64) {
+	if kind, next := GetNextStep(state); kind == StepActivate && next == group && state.Groups[group].SkippedFreezeCount == skippedFreezeCount {
 		state.Groups[group].Phase = clusterv1.Group_ACTIVE
 	}
 }

@@ -23,7 +23,7 @@ func runStep(t *testing.T, state *cluster.State, maxMoveCount int) (next *cluste
 	next, _, err := cluster.PrepareUpdate(state, 1, func(next *cluster.State) error {
 		switch kind, group := cluster.GetNextStep(next); kind {
 		case cluster.StepActivate:
-			cluster.ActivateGroup(next, group)
+			cluster.ActivateGroup(next, group, 0)
 		case cluster.StepMove:
 			moves := cluster.PlanMoves(next)
 			require.Len(t, moves, cluster.CountMoves(next))
@@ -140,11 +140,11 @@ func TestJoiningGroupTakesTheGateOfGroupZeroUnlessAFreezeHasWrittenItsOwn(t *tes
 	}
 	reference := encodeGate(9, &cluster.Gate{IsFrozen: true, MinRestoreEpoch: 4})
 	for version, isFrozen := range []bool{true, false} {
-		request, err := cluster.NewJoinRequest(encodeGate(uint64(version), &cluster.Gate{}), reference)
+		request, err := cluster.NewJoinRequest(encodeGate(uint64(version), &cluster.Gate{}), reference, false)
 		require.NoError(t, err)
 		require.Equal(t, encodeGate(0, &cluster.Gate{IsFrozen: isFrozen, MinRestoreEpoch: 4}).Value, request.Operations[0].Value)
 	}
-	request, err := cluster.NewJoinRequest(reference, reference)
+	request, err := cluster.NewJoinRequest(reference, reference, false)
 	require.NoError(t, err)
 	require.Nil(t, request)
 }

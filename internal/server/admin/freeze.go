@@ -8,6 +8,7 @@ import (
 	"time"
 
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+	clusterv1 "github.com/forestamp/forestamp/proto/forestamp/cluster/v1"
 )
 
 // gateTimeout bounds each call that reads or writes the gates.
@@ -39,7 +40,7 @@ func (c *Client) ChangeFreeze(ctx context.Context, isFrozen bool) (mayHaveEffect
 	return true, err
 }
 
-// ListFrozenGroups returns the groups that are frozen according to their replica with the latest gate.
+// ListFrozenGroups returns the groups that are frozen according to their replica with the latest gate. One that is joining follows group 0.
 func ListFrozenGroups(cluster *adminv1.ClusterStatus) (groups []string) {
 	latest := make([]*adminv1.NodeStatus, cluster.GroupCount)
 	for _, member := range cluster.Members {
@@ -48,6 +49,9 @@ func ListFrozenGroups(cluster *adminv1.ClusterStatus) (groups []string) {
 		}
 	}
 	for group, status := range latest {
+		if group < len(cluster.Groups) && cluster.Groups[group].Phase == clusterv1.Group_JOINING {
+			status = latest[0]
+		}
 		if status.GetFrozen() {
 			groups = append(groups, strconv.Itoa(group))
 		}

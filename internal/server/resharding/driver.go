@@ -173,10 +173,11 @@ func (s *Service) activateGroup(ctx context.Context, group int) error {
 	}
 	gateContext, cancel := context.WithTimeout(ctx, updateTimeout)
 	defer cancel()
-	if err := s.backend.GetClusterStore().PrepareJoiningGroup(gateContext, group); err != nil {
+	skippedFreezeCount, err := s.backend.GetClusterStore().PrepareJoiningGroup(gateContext, group)
+	if err != nil {
 		return fmt.Errorf("the new group %d commits nothing: %w", group, err)
 	}
-	return s.finishStep(ctx, func(next *cluster.State) { cluster.ActivateGroup(next, group) })
+	return s.finishStep(ctx, func(next *cluster.State) { cluster.ActivateGroup(next, group, skippedFreezeCount) })
 }
 
 func (s *Service) moveShards(ctx context.Context, current *cluster.State) error {

@@ -24,7 +24,7 @@ func TestOutdatedNodesKeepTheRecordsThatAnAddedGroupNeeds(t *testing.T) {
 		c.topology.updateState(func(next *clusterstate.State) error { return clusterstate.StartChange(next, []int{0, 1, 2}) }, func() {})
 		c.runFor(3 * time.Second)
 		c.topology.updateState(func(next *clusterstate.State) error {
-			clusterstate.ActivateGroup(next, 2)
+			clusterstate.ActivateGroup(next, 2, 0)
 			return nil
 		}, func() {})
 		c.runFor(3 * time.Second)

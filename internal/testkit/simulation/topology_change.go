@@ -238,7 +238,7 @@ func (t *topologyChanges) runStep(current *clusterstate.State, version uint64, o
 	case kind == clusterstate.StepNone: // Its timeout ends the step.
 	case kind == clusterstate.StepActivate:
 		t.waitUntilGroupPasses(group, version, func() {
-			finishStep(func(next *clusterstate.State) { clusterstate.ActivateGroup(next, group) })
+			finishStep(func(next *clusterstate.State) { clusterstate.ActivateGroup(next, group, 0) })
 		})
 	case kind == clusterstate.StepRemove:
 		t.closeGate(group, func(lastSlot uint64) {

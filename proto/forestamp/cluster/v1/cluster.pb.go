@@ -248,9 +248,11 @@ type Group struct {
 	// no user's row in one. It is 0 if the group was never active.
 	LastSlot uint64 `protobuf:"varint,2,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
 	// By region. It is empty until the first change of the topology, so the cluster files then describe the nodes.
-	Nodes         []*Node `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Nodes []*Node `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The freezes and unfreezes that have skipped its gate while it was joining. Each prevents an activation that was prepared earlier.
+	SkippedFreezeCount uint64 `protobuf:"varint,4,opt,name=skipped_freeze_count,json=skippedFreezeCount,proto3" json:"skipped_freeze_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -302,6 +304,13 @@ func (x *Group) GetNodes() []*Node {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *Group) GetSkippedFreezeCount() uint64 {
+	if x != nil {
+		return x.SkippedFreezeCount
+	}
+	return 0
 }
 
 type Node struct {
@@ -1008,11 +1017,12 @@ const file_forestamp_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tshard_map\x18\x04 \x01(\v2\x1e.forestamp.cluster.v1.ShardMapR\bshardMap\x123\n" +
 	"\x06leases\x18\x05 \x03(\v2\x1b.forestamp.cluster.v1.LeaseR\x06leases\x124\n" +
 	"\x16canceled_upgrade_count\x18\x06 \x01(\x04R\x14canceledUpgradeCount\x12M\n" +
-	"\x0ftopology_change\x18\a \x01(\v2$.forestamp.cluster.v1.TopologyChangeR\x0etopologyChange\"\xf0\x01\n" +
+	"\x0ftopology_change\x18\a \x01(\v2$.forestamp.cluster.v1.TopologyChangeR\x0etopologyChange\"\xa2\x02\n" +
 	"\x05Group\x127\n" +
 	"\x05phase\x18\x01 \x01(\x0e2!.forestamp.cluster.v1.Group.PhaseR\x05phase\x12\x1b\n" +
 	"\tlast_slot\x18\x02 \x01(\x04R\blastSlot\x120\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x1a.forestamp.cluster.v1.NodeR\x05nodes\"_\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x1a.forestamp.cluster.v1.NodeR\x05nodes\x120\n" +
+	"\x14skipped_freeze_count\x18\x04 \x01(\x04R\x12skippedFreezeCount\"_\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aJOINING\x10\x01\x12\n" +
