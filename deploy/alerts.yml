@@ -19,9 +19,11 @@ groups:
           summary: "No node answers scrapes."
           runbook_url: https://github.com/forestamp/forestamp/blob/main/docs/operations.md#failures
       # A replica that is cut off still votes, so it counts only while it decides slots.
+      # A joining or removed group must not stand in for one that has failed. The fifth release has no forestamp_group_serving.
       - record: group:forestamp_working_replicas:sum
         expr: |
           sum by (group) (forestamp_voting * (forestamp_decision_lag_seconds < bool 5)
+            * on (instance) (forestamp_group_serving or on (instance) forestamp_node_info)
             * on (instance) group_left (group) forestamp_node_info)
       - alert: ForestampGroupWithoutQuorum
         # A group whose nodes are all down has no series, so the others are counted.

@@ -58,6 +58,29 @@ tests:
       - eval_time: 50m
         expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
         exp_samples: [{labels: '{alertname="ForestampClusterDown"}', value: 1}]
+  # Groups of one replica. Group 2 is removed, but its node runs. Group 1 is down from minute 5.
+  - interval: 1m
+    input_series:
+      - {series: 'forestamp_cluster_groups{instance="a0"}', values: '2+0x10'}
+      - {series: 'forestamp_majority_replicas{instance="a0"}', values: '1+0x10'}
+      - {series: 'forestamp_node_info{instance="a0", group="0"}', values: '1+0x10'}
+      - {series: 'forestamp_voting{instance="a0"}', values: '1+0x10'}
+      - {series: 'forestamp_decision_lag_seconds{instance="a0"}', values: '0+0x10'}
+      - {series: 'forestamp_group_serving{instance="a0"}', values: '1+0x10'}
+      - {series: 'forestamp_node_info{instance="b0", group="1"}', values: '1+0x4 stale'}
+      - {series: 'forestamp_voting{instance="b0"}', values: '1+0x4 stale'}
+      - {series: 'forestamp_decision_lag_seconds{instance="b0"}', values: '0+0x4 stale'}
+      - {series: 'forestamp_node_info{instance="c0", group="2"}', values: '1+0x10'}
+      - {series: 'forestamp_voting{instance="c0"}', values: '1+0x10'}
+      - {series: 'forestamp_decision_lag_seconds{instance="c0"}', values: '0+0x10'}
+      - {series: 'forestamp_group_serving{instance="c0"}', values: '0+0x10'}
+    promql_expr_test:
+      - eval_time: 4m
+        expr: count(ALERTS{alertname="ForestampGroupWithoutQuorum"})
+        exp_samples: []
+      - eval_time: 8m
+        expr: count(ALERTS{alertstate="firing", alertname="ForestampGroupWithoutQuorum"})
+        exp_samples: [{labels: '{}', value: 1}]
   # Disks of 1,000 bytes: one is stable at 60% used, one at 90%, and one fills in 3 hours.
   - interval: 1m
     input_series:

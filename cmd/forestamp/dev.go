@@ -37,7 +37,8 @@ func newDevCommand() *cobra.Command {
 		Use:   "dev",
 		Short: "Run a five-region cluster on this machine until Ctrl-C",
 		Long: `Run a five-region cluster on loopback, one process per node, with emulated round
-trips of 70 to 190 ms. Its data is deleted when it stops.`,
+trips of 70 to 190 ms. It stops, and its data is deleted, on Ctrl-C or when any
+node exits. To try an outage, pause nodes with SIGSTOP and resume them with SIGCONT.`,
 		Args: cobra.NoArgs,
 	}
 	command.Flags().IntVar(&options.GroupCount, "nodes-per-region", 1, "number of nodes in each region")

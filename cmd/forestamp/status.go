@@ -41,8 +41,9 @@ The exit code is 0 only if no problem is listed. With --node, --group or --regio
 only the nodes that match any of these count, and the problems of the whole cluster.
 
 LAG is the age of the last executed slot; up to one round trip is normal. The rates
-cover the calls of the last 10 seconds, hedges and retries included. The latencies
-are those of writes as clients report them, "no result" for refusals and timeouts.`,
+cover the calls of the last 10 seconds, hedges and retries included, but not
+those that a client has refused by itself. The latencies are those of writes as
+clients report them, "no result" for refusals and timeouts.`,
 		Example: `  forestamp status --group 3 --wait 10m    # before and after a restart in group 3`,
 		Args:    cobra.NoArgs,
 	}
@@ -53,7 +54,7 @@ are those of writes as clients report them, "no result" for refusals and timeout
 	flags.StringSliceVar(&selection.Nodes, "node", nil, "select the nodes with these `names`")
 	flags.IntSliceVar(&selection.Groups, "group", nil, "select the replicas of these `groups`")
 	flags.StringSliceVar(&selection.Regions, "region", nil, "select the nodes of these `regions`")
-	flags.BoolVar(&selection.AllowSlow, "allow-slow", false, "count a slow node as healthy")
+	flags.BoolVar(&selection.AllowSlow, "allow-slow", false, "count a node that is slow, or whose writes are refused or time out, as healthy")
 	flags.BoolVar(&selection.RequireUniform, "require-uniform", false, "count differing versions or settings as a problem")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, deadline := command.Context(), time.Now().Add(*wait)

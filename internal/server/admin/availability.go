@@ -22,7 +22,7 @@ func summarizeAvailability(cluster *adminv1.ClusterStatus) (adminv1.Availability
 		return (status.GetReady() || status.GetDraining()) && status.ExecutionLagMs <= maxLagMilliseconds
 	}
 	var unreachableGroups, stoppedGroups, fullGroups, stalledGroups, groupsAtRisk []string
-	groups := listServingGroups(cluster)
+	groups := ListServingGroups(cluster)
 	for _, group := range groups {
 		switch count, majority := len(listReplicas(cluster, group, isWorking)), len(cluster.Regions)/2+1; {
 		case len(listReplicas(cluster, group, isUnreachable)) >= majority: // They may commit beyond a partition.
@@ -47,30 +47,46 @@ func summarizeAvailability(cluster *adminv1.ClusterStatus) (adminv1.Availability
 		return adminv1.Availability_AVAILABILITY_NONE, fmt.Sprintf("Commits have stopped: %s reaches no working majority of any group.", cluster.Reporter) +
 			describeFullGroups(fullGroups)
 	case outageCount == len(groups):
-		return adminv1.Availability_AVAILABILITY_NONE, describeOutages(cluster.Reporter, stoppedGroups, unreachableGroups) + describeFullGroups(fullGroups)
+		return adminv1.Availability_AVAILABILITY_NONE, describeOutages(cluster, stoppedGroups, unreachableGroups) + describeFullGroups(fullGroups)
 	case !slices.ContainsFunc(cluster.Members, func(member *adminv1.Member) bool { return member.Status.GetReady() }):
 		return adminv1.Availability_AVAILABILITY_NONE, fmt.Sprintf("Nothing commits through the nodes that %s reaches: none of them admits requests.", cluster.Reporter)
 	case outageCount > 0:
-		return adminv1.Availability_AVAILABILITY_PARTIAL, describeOutages(cluster.Reporter, stoppedGroups, unreachableGroups) + describeFullGroups(fullGroups) +
+		return adminv1.Availability_AVAILABILITY_PARTIAL, describeOutages(cluster, stoppedGroups, unreachableGroups) + describeFullGroups(fullGroups) +
 			" A transaction that was in flight to a stopped group also blocks its partitions in the other groups." + describeStalledGroups(" ", stalledGroups)
 	case len(stalledGroups) > 0:
 		return adminv1.Availability_AVAILABILITY_PARTIAL, describeStalledGroups("", stalledGroups)
 	case len(groupsAtRisk) > 0:
 		return adminv1.Availability_AVAILABILITY_AT_RISK, fmt.Sprintf("Commits continue, but one more failure would stop %s.", formatGroups(groupsAtRisk))
+	case len(diagnoseFailedWrites(cluster)) > 0:
+		return adminv1.Availability_AVAILABILITY_FULL, "Commits continue in every group, but writes have been refused or have timed out in the last 10 s."
 	}
 	return adminv1.Availability_AVAILABILITY_FULL, "Commits continue in every group."
 }
 
-func describeOutages(reporter string, stoppedGroups, unreachableGroups []string) string {
+func describeOutages(cluster *adminv1.ClusterStatus, stoppedGroups, unreachableGroups []string) string {
 	var sentences []string
+	reporter := cluster.Reporter
 	if len(stoppedGroups) > 0 {
 		sentences = append(sentences, fmt.Sprintf("Commits have stopped for the keys of %s, of which %s reaches no working majority.", formatGroups(stoppedGroups), reporter))
 	}
+	if groups := slices.DeleteFunc(slices.Clone(unreachableGroups), func(group string) bool { return mayRelayCalls(cluster, group) }); len(groups) > 0 {
+		sentences = append(sentences, fmt.Sprintf("Nothing commits in %s through %s.", formatGroups(groups), reporter))
+	}
 	if len(unreachableGroups) > 0 {
-		sentences = append(sentences, fmt.Sprintf("Unknown whether commits continue in %s: a majority of the replicas is down, or %s is cut off from it.",
+		sentences = append(sentences, fmt.Sprintf("Unknown whether commits continue in %s through other nodes: a majority of the replicas is down, or %s is cut off from it.",
 			formatGroups(unreachableGroups), reporter))
 	}
 	return strings.Join(sentences, " ")
+}
+
+// mayRelayCalls reports whether a node that the reporter reaches hears a replica of group that the reporter does not.
+func mayRelayCalls(cluster *adminv1.ClusterStatus, group string) bool {
+	return slices.ContainsFunc(cluster.Members, func(member *adminv1.Member) bool {
+		return slices.ContainsFunc(member.Status.GetLinks(), func(link *adminv1.Link) bool {
+			peer, _ := FindMember(cluster, link.Peer)
+			return link.Responsive && peer != nil && peer.Status == nil && strconv.Itoa(int(peer.Group)) == group
+		})
+	})
 }
 
 func describeStalledGroups(prefix string, groups []string) string {

@@ -65,7 +65,7 @@ func addFreezeSummary(cluster *adminv1.ClusterStatus) string {
 	switch groups := ListFrozenGroups(cluster); {
 	case len(groups) == 0:
 		return cluster.Summary
-	case len(groups) < len(listServingGroups(cluster)):
+	case len(groups) < len(ListServingGroups(cluster)):
 		text = fmt.Sprintf("Writes to %s are refused by a freeze.", formatGroups(groups))
 	}
 	if cluster.Availability == adminv1.Availability_AVAILABILITY_FULL {

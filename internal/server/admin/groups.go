@@ -49,8 +49,8 @@ func IsReporterRemoved(status *adminv1.ClusterStatus) bool {
 	return reporter.GetStatus().GetRemoved()
 }
 
-// listServingGroups omits from ListGroups those on which no call can depend yet.
-func listServingGroups(status *adminv1.ClusterStatus) []uint32 {
+// ListServingGroups omits from ListGroups those on which no call can depend yet.
+func ListServingGroups(status *adminv1.ClusterStatus) []uint32 {
 	return listGroupsExcept(status, clusterv1.Group_JOINING, clusterv1.Group_REMOVED)
 }
 

@@ -103,7 +103,7 @@ func DiagnoseCluster(cluster *adminv1.ClusterStatus) {
 		cluster.Findings = []*adminv1.Finding{newFault(nil, "node %s belongs to a removed group: ask another node, and see `forestamp topology status` before you stop this one", cluster.Reporter)}
 	} else {
 		cluster.Findings = slices.Concat(diagnoseQuorums(cluster), diagnoseAttestations(cluster), diagnoseRestore(cluster), diagnoseFreeze(cluster), diagnoseClocks(cluster), diagnoseShards(cluster),
-			diagnoseMembers(cluster), diagnoseScrubTimeouts(cluster), diagnoseAddresses(cluster), diagnoseSettings(cluster))
+			diagnoseFailedWrites(cluster), diagnoseMembers(cluster), diagnoseScrubTimeouts(cluster), diagnoseAddresses(cluster), diagnoseSettings(cluster))
 	}
 	cluster.Problems = Selection{}.listProblems(cluster.Findings)
 }

@@ -45,5 +45,23 @@ func TestSummaryStatesNoOutageOfAnUnreachableMajority(t *testing.T) {
 	}
 	DiagnoseCluster(cluster)
 	require.Equal(t, adminv1.Availability_AVAILABILITY_PARTIAL, cluster.Availability)
-	require.Regexp(t, "^Unknown whether commits continue in group 1: .* also blocks its partitions in the other groups", cluster.Summary)
+	require.Regexp(t, "^Nothing commits in group 1 through a0. Unknown whether commits continue in group 1 through other nodes: .* also blocks its partitions in the other groups", cluster.Summary)
+
+	cluster.Members[6].Status.Links = []*adminv1.Link{{Peer: cluster.Members[7].Name, Responsive: true}}
+	DiagnoseCluster(cluster)
+	require.Regexp(t, "^Unknown whether commits continue in group 1", cluster.Summary, "a relay may carry the calls of a0")
+}
+
+func TestOverloadOfHealthyNodesIsAProblem(t *testing.T) {
+	cluster := newHealthyStatus()
+	cluster.Members[0].Status.Latency = &adminv1.Latency{ResultsPerS: 10_000, FailuresPerS: 90}
+	cluster.Members[1].Status.Latency = &adminv1.Latency{FailuresPerS: 0.5}
+	require.Empty(t, listSelectedProblems(t, cluster, Selection{}))
+
+	cluster.Members[2].Status.Latency = &adminv1.Latency{ResultsPerS: 4000, FailuresPerS: 6000}
+	require.Equal(t, []string{"60% of the writes of the last 10 s through c0 were refused or timed out, 6000 per second"}, listSelectedProblems(t, cluster, Selection{}))
+	require.Empty(t, listSelectedProblems(t, cluster, Selection{AllowSlow: true}))
+	require.Empty(t, listSelectedProblems(t, cluster, Selection{Groups: []int{1}}))
+	DiagnoseCluster(cluster)
+	require.Contains(t, cluster.Summary, "but writes have been refused")
 }

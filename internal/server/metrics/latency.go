@@ -19,14 +19,14 @@ const (
 
 // latencyWindow summarizes recent results. It is safe for concurrent use.
 type latencyWindow struct {
-	startedAt   time.Duration
-	resultCount atomic.Int64 // Of the current interval.
+	startedAt                 time.Duration
+	resultCount, failureCount atomic.Int64 // Of the current interval.
 
-	mutex         sync.Mutex
-	histogram     *hdrhistogram.WindowedHistogram // In microseconds.
-	resultCounts  [latencyIntervalCount]int64     // By interval index, modulo the length.
-	intervalIndex int64                           // Of the current interval, from startedAt.
-	summary       *adminv1.Latency                // Nil until it is requested in the current interval.
+	mutex                       sync.Mutex
+	histogram                   *hdrhistogram.WindowedHistogram // In microseconds.
+	resultCounts, failureCounts [latencyIntervalCount]int64     // By interval index, modulo the length.
+	intervalIndex               int64                           // Of the current interval, from startedAt.
+	summary                     *adminv1.Latency                // Nil until it is requested in the current interval.
 }
 
 func newLatencyWindow(now time.Duration) *latencyWindow {
@@ -38,6 +38,7 @@ func (w *latencyWindow) advanceWindow(now time.Duration) {
 	index := int64((now - w.startedAt) / latencyInterval)
 	for w.intervalIndex = max(w.intervalIndex, index-latencyIntervalCount-1); w.intervalIndex < index; w.intervalIndex++ {
 		w.resultCounts[w.intervalIndex%latencyIntervalCount], w.summary = w.resultCount.Swap(0), nil
+		w.failureCounts[w.intervalIndex%latencyIntervalCount] = w.failureCount.Swap(0)
 		w.histogram.Rotate()
 	}
 }
@@ -56,13 +57,15 @@ func (w *latencyWindow) getSummary(now time.Duration) *adminv1.Latency {
 	if w.advanceWindow(now); w.summary == nil {
 		merged := w.histogram.Merge()
 		getPercentile := func(percentile float64) float64 { return float64(merged.ValueAtPercentile(percentile)) / 1000 }
-		var resultCount int64
-		for _, count := range w.resultCounts {
-			resultCount += count
+		getRate := func(counts [latencyIntervalCount]int64) (rate float64) {
+			for _, count := range counts {
+				rate += float64(count)
+			}
+			return rate / (float64(min(max(w.intervalIndex, 1), latencyIntervalCount)) * latencyInterval.Seconds())
 		}
 		w.summary = &adminv1.Latency{
-			ResultsPerS: float64(resultCount) / (float64(min(max(w.intervalIndex, 1), latencyIntervalCount)) * latencyInterval.Seconds()),
-			P50Ms:       getPercentile(50), P99Ms: getPercentile(99), P9999Ms: getPercentile(99.99),
+			ResultsPerS: getRate(w.resultCounts), FailuresPerS: getRate(w.failureCounts),
+			P50Ms: getPercentile(50), P99Ms: getPercentile(99), P9999Ms: getPercentile(99.99),
 		}
 	}
 	return w.summary

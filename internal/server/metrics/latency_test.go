@@ -37,6 +37,7 @@ func TestResultRateCountsEachAnsweredWriteOnce(t *testing.T) {
 	m.ObserveClientLatency(time.Second, true)
 	m.ObserveClientLatency(apicodec.NoResultLatency, false)
 	require.EqualValues(t, 1, m.recentLatency.resultCount.Load())
+	require.EqualValues(t, 1, m.recentLatency.getSummary(m.recentLatency.startedAt+time.Second).FailuresPerS)
 }
 
 func TestLatencyWindowResolvesAndForgetsTheTail(t *testing.T) {

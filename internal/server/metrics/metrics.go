@@ -91,6 +91,8 @@ func (m *Set) ObserveClientLatency(latency time.Duration, isReadOnly bool) {
 	m.recentLatency.recordLatency(latency, hrtimer.Now())
 	if latency < apicodec.NoResultLatency {
 		m.recentLatency.resultCount.Add(1)
+	} else {
+		m.recentLatency.failureCount.Add(1)
 	}
 }
 

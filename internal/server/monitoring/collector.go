@@ -33,7 +33,6 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	versions := m.sources.Versions.GetVersions()
 	writer.writeGauge("active_version", "The version of the formats that the node writes.", float64(versions.Active), nil)
 	writer.writeGauge("max_supported_version", "The highest version of the node's release. Until it is active, the node can roll back.", float64(versions.Supported.Max), nil)
-	writer.writeGauge("cluster_groups", "Replica groups of the cluster.", float64(m.GetLayout().CountActiveGroups()), nil)
 	writer.writeGauge("majority_replicas", "Replicas that a group needs to commit.", float64(m.Layout.RegionCount/2+1), nil)
 	refusedCount, evictedCount := m.sources.Clients.GetCloseCounts()
 	for action, count := range map[string]uint64{"refused": refusedCount, "evicted": evictedCount} {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/server/api"
 	"github.com/forestamp/forestamp/internal/server/host"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
@@ -46,6 +47,12 @@ func (w *slownessWindow) addSample(sample slownessSample) *adminv1.Slowness {
 	}
 }
 
+// isExecutionTrailing excuses a node that has nothing to execute. The protocol's estimate also
+// covers the wait for decisions, which varies widely in an idle group without a fast quorum.
+func isExecutionTrailing(health api.Health, executionLag time.Duration) bool {
+	return health.IsLagging && executionLag > 0
+}
+
 // monitorSlowness samples at random intervals, since fixed ones could be in phase with a periodic stall such as a CPU quota.
 func (m *Monitor) monitorSlowness() {
 	var window slownessWindow
@@ -55,7 +62,7 @@ func (m *Monitor) monitorSlowness() {
 			return
 		}
 		m.slowness.Store(window.addSample(slownessSample{
-			isStalled: time.Since(startedAt)-interval > maxWakeDelay, isTrailing: m.isReady() && m.GetHealth().IsLagging,
+			isStalled: time.Since(startedAt)-interval > maxWakeDelay, isTrailing: m.isReady() && isExecutionTrailing(m.GetHealth(), m.sources.Replica.GetStatus().ExecutionLag),
 		}))
 	}
 }

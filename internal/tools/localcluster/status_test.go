@@ -139,7 +139,7 @@ func TestSummaryAgreesWithCommits(t *testing.T) {
 	waitForSummary("Commits continue in every group")
 
 	require.NoError(t, cluster.UpdateEmulation(func(settings *emulation.Settings) { settings.Network.AddPartition([]int{0}, []int{1, 2}, false) }))
-	waitForSummary("Unknown whether commits continue in group 0")
+	waitForSummary("Nothing commits in group 0 through r0n0. Unknown whether commits continue in group 0")
 	cluster.RequireCommit(writer, client.NewTxn().Put("key", nil))
 	require.NoError(t, cluster.UpdateEmulation(func(settings *emulation.Settings) { settings.Network.RemovePartition([]int{0}, []int{1, 2}, false) }))
 	waitForSummary("Commits continue in every group")

@@ -2,6 +2,7 @@
 
 const refreshIntervalMs = 1000;
 const requestTimeoutMs = 5000;
+const noResultMs = 60000;
 const stateClasses = { healthy: "good", unknown: "unknown", unreachable: "bad", quarantined: "bad", "disk-full": "bad", unavailable: "bad" };
 const unknownCell = { text: "unknown", className: "unknown" };
 
@@ -11,6 +12,11 @@ function createElement(tag, className, ...children) {
   element.className = className;
   element.append(...children);
   return element;
+}
+
+// The server marks commands with backticks.
+function formatMessage(text) {
+  return text.split("`").map((part, index) => (index % 2 === 1 ? createElement("code", "", part) : part));
 }
 
 // patchChildren changes only what differs, so that the selection and the focus survive a refresh.
@@ -59,6 +65,10 @@ function formatMilliseconds(value) {
   return value > 0 ? formatNumber(Math.max(value, 0.1)) : "–";
 }
 
+function formatLatency(milliseconds) {
+  return milliseconds >= noResultMs ? { text: "no result", className: "bad" } : formatMilliseconds(milliseconds);
+}
+
 function createLink(member) {
   return Object.assign(createElement("a", "", member.name), { href: `${location.protocol}//${member.http_address}/` });
 }
@@ -89,13 +99,14 @@ function renderTopology({ topology }) {
 }
 
 function renderLatency(cluster) {
-  renderTable("latency", ["Region", "Results/s", "p50", "p99", "p99.99"], cluster.regions.map((region) => {
+  renderTable("latency", ["Region", "Results/s", "Failures/s", "p50", "p99", "p99.99"], cluster.regions.map((region) => {
     const statuses = listStatuses(cluster, region);
-    if (statuses.length === 0) return [region, ...Array(4).fill(unknownCell)];
+    if (statuses.length === 0) return [region, ...Array(5).fill(unknownCell)];
     const latencies = statuses.flatMap((status) => status.latency ?? []);
-    const rate = latencies.reduce((sum, latency) => sum + latency.results_per_s, 0);
+    const prefix = statuses.length < cluster.members.length / cluster.regions.length ? "≥ " : "";
+    const rates = ["results_per_s", "failures_per_s"].map((field) => prefix + formatNumber(latencies.reduce((sum, latency) => sum + latency[field], 0)));
     const quantiles = ["p50_ms", "p99_ms", "p9999_ms"].map((field) => Math.max(...latencies.map((latency) => latency[field])));
-    return [region, (statuses.length < cluster.members.length / cluster.regions.length ? "≥ " : "") + formatNumber(rate), ...quantiles.map(formatMilliseconds)];
+    return [region, ...rates, ...quantiles.map(formatLatency)];
   }));
 }
 
@@ -140,11 +151,12 @@ function renderMembers(cluster) {
 
 function renderCluster(cluster, receivedAt) {
   const isCommitting = ["AVAILABILITY_FULL", "AVAILABILITY_AT_RISK"].includes(cluster.availability);
-  const className = !isCommitting ? "bad" : cluster.problems.length > 0 ? "warning" : "good";
-  renderSection("verdict", [createElement("p", `banner ${className}`, cluster.summary)]);
+  const isFrozen = cluster.members.some((member) => member.status?.frozen);
+  const className = !isCommitting ? "bad" : isFrozen || cluster.problems.length > 0 ? "warning" : "good";
+  renderSection("verdict", [createElement("p", `banner ${className}`, ...formatMessage(cluster.summary))]);
   renderSection("source", [createElement("p", "note", `Cluster ${cluster.cluster_id || "not initialized"}: ${cluster.members.length} nodes, ` +
     `${cluster.shard_count} shards. Reported by ${cluster.reporter} at ${receivedAt.toLocaleTimeString()}.`)]);
-  renderSection("findings", cluster.findings.map(({ kind, text }) => createElement("li", kind === "KIND_FAULT" ? "bad" : "warning", text)));
+  renderSection("findings", cluster.findings.map(({ kind, text }) => createElement("li", kind === "KIND_FAULT" ? "bad" : "warning", ...formatMessage(text))));
   renderMembers(cluster);
 }
 
@@ -152,7 +164,8 @@ function renderCluster(cluster, receivedAt) {
 function renderFailure(error, cluster, receivedAt) {
   const node = cluster ? `${cluster.reporter} (${location.host})` : location.host;
   renderSection("verdict", [createElement("p", "banner unknown", `Unknown whether commits continue: ${node}, which serves this page, does not answer.`)]);
-  renderSection("findings", [createElement("li", "bad", `${node}: ${error.message}`)]);
+  const cause = error.name === "TimeoutError" ? `no answer within ${requestTimeoutMs / 1000} s` : error.message;
+  renderSection("findings", [createElement("li", "bad", `${node}: ${cause}`)]);
   if (!cluster) return;
   const links = cluster.regions
     .flatMap((region) => cluster.members.find((member) => member.region === region && member.status && member.name !== cluster.reporter) ?? [])

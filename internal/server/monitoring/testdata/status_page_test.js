@@ -3,7 +3,7 @@
 
 function createCluster(stoppedCount) {
   const regions = ["us-east", "us-west", "eu", "sa", "ap"];
-  const status = { version: "v1", decision_lag_ms: 90, execution_lag_ms: 0, links: [], latency: { results_per_s: 0.3, p50_ms: 150, p99_ms: 160, p9999_ms: 170 } };
+  const status = { version: "v1", decision_lag_ms: 90, execution_lag_ms: 0, links: [], latency: { results_per_s: 0.3, failures_per_s: 0, p50_ms: 150, p99_ms: 160, p9999_ms: 170 } };
   const members = regions.map((region, index) => ({
     name: `${region}-0`, region, group: 0, http_address: `127.0.0.1:${7600 + index}`,
     ...(index < regions.length - stoppedCount ? { state: "healthy", status } : { state: "unreachable" }),
@@ -39,7 +39,17 @@ addEventListener("load", () => {
   checkEqual("the progress of the change", "progress", listTexts("#topology p"));
   checkEqual("the groups", "Group 0, active, 4000 shards", [...document.querySelectorAll(".group")].map((group) => group.firstChild.data).join());
 
-  renderFailure(new Error("timeout"), createCluster(1), new Date());
+  const overloaded = createCluster(0);
+  Object.assign(overloaded.members[0].status, { frozen: true, hot_partitions: [{ partition: "x".repeat(1000), queue_length: 240 }] });
+  Object.assign(overloaded.members[0].status.latency, { failures_per_s: 7200, p99_ms: 60031 });
+  renderCluster({ ...overloaded, summary: "until `<b>unfreeze</b>`" }, new Date());
+  checkEqual("the banner of a frozen cluster", "banner warning", document.querySelector(".banner").className);
+  checkEqual("the command in the banner", "<b>unfreeze</b>", listTexts(".banner code"));
+  checkEqual("the first row of latencies", "us-east,0.3,7,200,150,no result,170", listTexts("#latency tr:nth-child(2) td"));
+  checkEqual("the room for a node's name", true, document.querySelector("#hot-partitions td:nth-child(2)").offsetWidth > phoneWidth / 5);
+
+  renderFailure(new DOMException("signal timed out", "TimeoutError"), createCluster(1), new Date());
+  checkEqual("the cause of the failure", true, listTexts("#findings li").endsWith("no answer within 5 s"));
   checkEqual("the node in the banner", true, listTexts(".banner").includes("us-east-0"));
   checkEqual("the list of unreachable nodes", "us-east-0", listTexts(".member.bad a"));
   checkEqual("the list of healthy nodes", "", listTexts(".member.good a"));

@@ -155,6 +155,7 @@ func (r *Report) getPercentileChart() *chart {
 
 func (r *Report) getTimeChart() *chart {
 	const failureBandHeight = 4
+	failureBandsBottom := plotTop + failureBandHeight*float64(len(r.summary.Intervals))
 	width := r.PlannedDuration / summary.IntervalCount
 	c, y := r.newRatioChart(fmt.Sprintf("Highest ratio in each %.3g s", width),
 		"scheduled arrival in s; events are shaded, and bars at the top mark trades without a result")
@@ -174,7 +175,7 @@ func (r *Report) getTimeChart() *chart {
 	peaks := slices.SortedFunc(slices.Values(r.SlowEpisodes), func(a, b Episode) int { return cmp.Compare(b.MaxRatio, a.MaxRatio) })
 	for _, peak := range peaks[:min(len(peaks), maxPeakLabelCount)] {
 		top := y.getPosition(peak.MaxRatio)
-		c.addLabel(fmt.Sprintf("%.2f at %.2f s", peak.MaxRatio, peak.Peak), x.getPosition(peak.Peak), top, top)
+		c.addLabel(fmt.Sprintf("%.2f at %.2f s", peak.MaxRatio, peak.Peak), x.getPosition(peak.Peak), top, max(top, failureBandsBottom+laneHeight))
 	}
 	for region := range r.summary.Intervals {
 		var points strings.Builder

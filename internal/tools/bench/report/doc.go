@@ -6,6 +6,7 @@
 //
 //   - ok, invariants_ok, invariants, checks: The verdicts. An invariant with not_verified fails; one with a limitation holds as far as it
 //     was checked.
+//   - created_at: When the run ended.
 //   - latency_checked: Whether any check limits a ratio or has a deadline. If none does, the verdict says so.
 //   - duration_s, planned_duration_s: The mean measured length of a run, which all rates use, and that of the scenario. They differ after
 //     an abort.

@@ -39,13 +39,14 @@ type Measurements struct {
 
 // Report is the result of a benchmark. The package comment describes its fields.
 type Report struct {
-	FormatVersion   int     `json:"format_version"`
-	Scenario        string  `json:"scenario"`
-	Seed            uint64  `json:"seed"`
-	Duration        float64 `json:"duration_s"` // The mean over the runs.
-	PlannedDuration float64 `json:"planned_duration_s"`
-	RepeatCount     int     `json:"repeat_count"`
-	GeneratorCount  int     `json:"generator_count,omitempty"`
+	FormatVersion   int       `json:"format_version"`
+	Scenario        string    `json:"scenario"`
+	Seed            uint64    `json:"seed"`
+	CreatedAt       time.Time `json:"created_at"`
+	Duration        float64   `json:"duration_s"` // The mean over the runs.
+	PlannedDuration float64   `json:"planned_duration_s"`
+	RepeatCount     int       `json:"repeat_count"`
+	GeneratorCount  int       `json:"generator_count,omitempty"`
 
 	OK                bool                  `json:"ok"`
 	InvariantsOK      bool                  `json:"invariants_ok"`
@@ -161,7 +162,7 @@ func convertToMilliseconds(duration time.Duration) float64 { return float64(dura
 func New(description *scenario.Scenario, measurements *Measurements) *Report {
 	s := measurements.Summary
 	r := &Report{
-		FormatVersion: FormatVersion, Scenario: description.Name, Seed: description.Seed,
+		FormatVersion: FormatVersion, Scenario: description.Name, Seed: description.Seed, CreatedAt: time.Now().UTC().Truncate(time.Second),
 		PlannedDuration: float64(description.Duration), RepeatCount: description.RepeatCount, GeneratorCount: measurements.GeneratorCount,
 		Invariants: measurements.Findings.GetInvariants(), CheckedCallCount: measurements.CheckedCallCount, PartialCheckCount: measurements.PartialCheckCount,
 		Checks:      s.EvaluateChecks(description),

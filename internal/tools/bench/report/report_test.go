@@ -92,3 +92,22 @@ func TestPeakIsLabeledWithTheTimeOfItsSlowestTrade(t *testing.T) {
 	bars := result.getBars()
 	require.Equal(t, "peak at 2.00 s", bars[len(bars)-1].Label)
 }
+
+func TestReportShowsItsDateAndTheTradesWithoutAResult(t *testing.T) {
+	description, err := scenario.ReadFile("../testdata/small.toml")
+	require.NoError(t, err)
+	description.Checks = description.Checks[:1]
+	description.Checks[0].Regions, description.Checks[0].MaxP9999Ratio = []int{0}, new(2.5)
+	samples := []*load.Sample{{Scheduled: time.Second, Latency: 700_000, Outcome: load.Committed}, {Scheduled: time.Second, Outcome: load.Refused}}
+	result := New(description, &Measurements{Summary: summary.Summarize(workload.NewDataset(description, 1, description.GetLayout(), ""), slices.Values(samples))})
+	var page strings.Builder
+	require.NoError(t, result.WriteHTML(&page))
+	require.Contains(t, page.String(), "1 of 2 requests have no result")
+	require.WithinDuration(t, time.Now(), result.CreatedAt, time.Hour)
+	require.Contains(t, page.String(), result.CreatedAt.Format(time.DateTime))
+
+	chart := result.getTimeChart()
+	peak, bar := chart.Labels[len(chart.Labels)-1], chart.Bands[len(chart.Bands)-1]
+	require.Contains(t, peak.Text, "at 1.00 s")
+	require.GreaterOrEqual(t, peak.Y-laneHeight, bar.Y+bar.Height, "the label of the peak must not hide the bar")
+}

@@ -172,6 +172,9 @@ func (s *Summary) evaluateLimits(description *scenario.Scenario, check *scenario
 			}
 		}
 		value, detail := measure(&tallies[worst]), fmt.Sprint("region ", worst)
+		if tally := &tallies[worst]; math.IsInf(value, 1) {
+			detail += fmt.Sprintf(": %d of %d requests have no result", tally.Ratios.Count-tally.Outcomes[load.Committed]-tally.Outcomes[load.Rejected], tally.Ratios.Count)
+		}
 		for _, region := range regions {
 			if other := measure(&tallies[region]); region != worst && sign*other > sign**limit {
 				detail += fmt.Sprintf("; also region %d with %.5g", region, other)

@@ -148,7 +148,7 @@ type Finding_Kind int32
 const (
 	Finding_KIND_UNSPECIFIED Finding_Kind = 0
 	Finding_KIND_FAULT       Finding_Kind = 1
-	// A node serves, but stays slow.
+	// A node serves, but stays slow or leaves many writes without a result.
 	Finding_KIND_SLOW Finding_Kind = 2
 	// The version or a setting differs between nodes, as during a rolling upgrade.
 	Finding_KIND_DIFFERENCE Finding_Kind = 3
@@ -2241,13 +2241,14 @@ func (x *ShardMismatch) GetInEffects() bool {
 }
 
 // Latency describes a coordinator's writes of the last 10 seconds, as clients report them.
-// A write without a result counts as 60 s in the percentiles, and not in the rate.
+// A write without a result counts as 60 s in the percentiles, and in failures_per_s instead of results_per_s.
 type Latency struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ResultsPerS   float64                `protobuf:"fixed64,1,opt,name=results_per_s,json=resultsPerS,proto3" json:"results_per_s,omitempty"`
 	P50Ms         float64                `protobuf:"fixed64,2,opt,name=p50_ms,json=p50Ms,proto3" json:"p50_ms,omitempty"`
 	P99Ms         float64                `protobuf:"fixed64,3,opt,name=p99_ms,json=p99Ms,proto3" json:"p99_ms,omitempty"`
 	P9999Ms       float64                `protobuf:"fixed64,4,opt,name=p9999_ms,json=p9999Ms,proto3" json:"p9999_ms,omitempty"`
+	FailuresPerS  float64                `protobuf:"fixed64,5,opt,name=failures_per_s,json=failuresPerS,proto3" json:"failures_per_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2306,6 +2307,13 @@ func (x *Latency) GetP99Ms() float64 {
 func (x *Latency) GetP9999Ms() float64 {
 	if x != nil {
 		return x.P9999Ms
+	}
+	return 0
+}
+
+func (x *Latency) GetFailuresPerS() float64 {
+	if x != nil {
+		return x.FailuresPerS
 	}
 	return 0
 }
@@ -3696,12 +3704,13 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x04slot\x18\x03 \x01(\x04R\x04slot\x12!\n" +
 	"\fhas_majority\x18\x04 \x01(\bR\vhasMajority\x12\x1d\n" +
 	"\n" +
-	"in_effects\x18\x05 \x01(\bR\tinEffects\"v\n" +
+	"in_effects\x18\x05 \x01(\bR\tinEffects\"\x9c\x01\n" +
 	"\aLatency\x12\"\n" +
 	"\rresults_per_s\x18\x01 \x01(\x01R\vresultsPerS\x12\x15\n" +
 	"\x06p50_ms\x18\x02 \x01(\x01R\x05p50Ms\x12\x15\n" +
 	"\x06p99_ms\x18\x03 \x01(\x01R\x05p99Ms\x12\x19\n" +
-	"\bp9999_ms\x18\x04 \x01(\x01R\ap9999Ms\"\x88\x01\n" +
+	"\bp9999_ms\x18\x04 \x01(\x01R\ap9999Ms\x12$\n" +
+	"\x0efailures_per_s\x18\x05 \x01(\x01R\ffailuresPerS\"\x88\x01\n" +
 	"\n" +
 	"ClientLoad\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
