@@ -133,5 +133,6 @@ those commits tried and removed survive only as their descriptions here.
 - [The simulator lacked the leases of a snapshot](simulated-snapshot-leases.md)
 - [History checker](history-checker.md)
 - [Promise audit](promise-audit.md)
+- [Contradictions and dropped promises](promises-reconciled.md)
 - [Release checks: seeds, upgrades and earlier bugs](release-checks.md)
 - [A test suite that passes on 2 cores](test-suite.md)

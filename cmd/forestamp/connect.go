@@ -33,7 +33,7 @@ func addConnectFlags(command *cobra.Command) *connectFlags {
 		endpoints = strings.Split(text, ",")
 	}
 	f, flags := new(connectFlags), command.Flags()
-	flags.StringSliceVarP(&f.endpoints, "endpoint", "e", endpoints, "client `addresses` of the nodes of one region [$FORESTAMP_ENDPOINT]")
+	flags.StringSliceVarP(&f.endpoints, "endpoint", "e", endpoints, "client `addresses` of nodes: of the nearest region for transactions, of several for administration [$FORESTAMP_ENDPOINT]")
 	flags.StringVar(&f.authorityPath, "tls-ca", os.Getenv("FORESTAMP_TLS_CA"), "certificate `file` of the cluster's authority [$FORESTAMP_TLS_CA]")
 	flags.StringVar(&f.files.Certificate, "tls-cert", os.Getenv("FORESTAMP_TLS_CERT"), "client certificate `file` [$FORESTAMP_TLS_CERT]")
 	flags.StringVar(&f.files.Key, "tls-key", os.Getenv("FORESTAMP_TLS_KEY"), "client key `file` [$FORESTAMP_TLS_KEY]")

@@ -21,7 +21,8 @@ func newUpgradeCommand() *cobra.Command {
 		Short: "Follow and finalize a rolling upgrade",
 		Long: `A release supports a range of versions, and all nodes write the cluster's active
 version. Restart the nodes one by one with the later release. Any node can go back
-to the earlier one until "finalize" raises the active version.`,
+to the earlier one until "finalize" raises the active version. After a failed
+"finalize", a node that was stopped may have to start the later release once first.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}

@@ -2,8 +2,11 @@ package monitoring
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/server/api"
 )
 
 // Every 2 s the node pauses, and then trails for 600 ms.
@@ -26,4 +29,10 @@ func TestSlowNodeStaysSlowUntilItHasRecovered(t *testing.T) {
 		window.addSample(slownessSample{})
 	}
 	require.False(t, window.isSlow)
+}
+
+func TestNodeThatOnlyWaitsForDecisionsDoesNotTrail(t *testing.T) {
+	require.False(t, isExecutionTrailing(api.Health{IsLagging: true}, 0))
+	require.False(t, isExecutionTrailing(api.Health{}, time.Second))
+	require.True(t, isExecutionTrailing(api.Health{IsLagging: true}, time.Millisecond))
 }

@@ -2182,8 +2182,8 @@ func (x *GetNodeResponse) GetCommitLatencyUs() uint64 {
 // WatchRequest selects a part of the change feed.
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Without one, the feed starts at the current resolved time: it has every transaction
-	// that is submitted after the first response.
+	// Without one, the feed starts up to a second before the request's arrival: it has every transaction
+	// that is submitted after the first response. The Go and Python clients extend that to their call.
 	//
 	// Types that are valid to be assigned to Start:
 	//
