@@ -31,19 +31,20 @@ func TestFirstCommitOfACollectionLooksUpOnlyTheKeysChangedDuringIt(t *testing.T)
 	for _, usage := range e.rows.ListUsage() {
 		c.usages[usage.File.Number], usage.IsVictim = usage, true
 	}
-	_, _, err := c.scanKeys(schema.DataKeys.Start, false)
+	lanes, err := e.createLanes(1)
 	require.NoError(t, err)
-	_, err = e.relocator.copyRows()
+	_, err = c.advanceLanes(lanes, false)
 	require.NoError(t, err)
-	require.Len(t, e.relocator.addresses, len(earlier.Entries))
+	require.Len(t, lanes[0].batch.addresses, len(earlier.Entries))
 
 	later := &state.WriteBatch{AppliedSlot: 2, Entries: []state.Entry{{Key: "key7", Value: []byte("new"), Version: 2}}}
 	applyBatch(t, store, later)
 	require.NoError(t, store.Flush())
-	_, _, err = c.scanKeys([]byte{schema.DataPrefix, 0xff}, false) // A further step must keep the filter.
+	lanes[0].keys.Start = []byte{schema.DataPrefix, 0xff}
+	_, err = c.advanceLanes(lanes, false) // A further step must keep the filter.
 	require.NoError(t, err)
 	var changedKeys []string
-	require.NoError(t, snapshot.VisitChunkRows(e.relocator.rows, func(key, _ []byte) error {
+	require.NoError(t, snapshot.VisitChunkRows(lanes[0].batch.rows, func(key, _ []byte) error {
 		if e.changedKeys.MayContain(key) {
 			changedKeys = append(changedKeys, string(schema.GetEntryKey(key)))
 		}

@@ -5,13 +5,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/server/storage/background"
 	"github.com/forestamp/forestamp/internal/server/storage/index"
 	"github.com/forestamp/forestamp/internal/server/storage/pacing"
 	"github.com/forestamp/forestamp/internal/server/storage/rows"
-	"github.com/forestamp/forestamp/internal/server/storage/schema"
 	"github.com/forestamp/forestamp/internal/server/storage/space"
 )
 
@@ -30,8 +31,7 @@ type collection struct {
 	engine            *engine
 	usages            map[uint64]*rows.Usage // By file number.
 	victims           []*rows.Usage          // Those that the disk may lack room for come last.
-	updates           index.Updates
-	keyCount          int64
+	keyCount          atomic.Int64
 	refreshesIndex    bool
 	isRefreshRequired bool // By an erasure pass.
 }
@@ -98,7 +98,7 @@ func (e *engine) runCollection(ctx context.Context, victims []*rows.File, isRefr
 	if c.refreshesIndex {
 		e.index.FinishRefresh()
 	}
-	e.keyCount.Store(c.keyCount)
+	e.keyCount.Store(c.keyCount.Load())
 	e.rows.ApplyCounts(c.usages)
 	e.pinnedGarbage.Store(nil)
 	e.hasCountedGarbage.Store(true)
@@ -112,18 +112,25 @@ func (c *collection) scanAllKeys(ctx context.Context) error {
 	}
 	defer e.disk.Space.Release(space.Collection)
 	flow := e.disk.Pacer.NewFlow(pacing.GetBounds(minCollectionBytesPerSecond))
-	for start := schema.DataKeys.Start; !bytes.Equal(start, schema.DataKeys.End); {
+	lanes, err := e.createLanes(e.getLaneCount())
+	if err != nil {
+		return err
+	}
+	laneCount := len(lanes)
+	for delay := time.Duration(0); len(lanes) > 0; {
 		sample := e.disk.MeasureSpace(e.directory)
 		remainingBytes := c.limitVictims(sample)
 		e.disk.Space.Reserve(space.Collection, remainingBytes+int64(len(c.victims))) // Victims that need no further copy count too.
 		flow.SetBounds(c.getRateBounds(sample, remainingBytes))
-		end, scannedBytes, err := c.scanKeys(start, e.converter.MayConvert(sample))
-		if err != nil {
-			return err
+		stepLanes := lanes
+		if delay > 0 { // The lanes take turns while one keeps up with the rate.
+			lanes = append(lanes[1:], lanes[0])
+			stepLanes = lanes[:1]
 		}
-		copiedBytes, err := e.relocator.copyRows()
-		isLast := bytes.Equal(end, schema.DataKeys.End)
-		if err == nil && (isLast || e.relocator.isCommitDue() || e.changedKeys.IsFull()) {
+		byteCount, err := c.advanceLanes(stepLanes, laneCount == 1 && e.converter.MayConvert(sample))
+		end := stepLanes[0].keys.Start
+		lanes = slices.DeleteFunc(lanes, func(lane *collectionLane) bool { return bytes.Equal(lane.keys.Start, lane.keys.End) })
+		if err == nil && (len(lanes) == 0 || e.relocator.isCommitDue(laneCount) || e.changedKeys.IsFull()) {
 			err = e.commitRelocations()
 		}
 		if err == nil {
@@ -132,31 +139,28 @@ func (c *collection) scanAllKeys(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if start = end; !background.WaitUnlessStopping(flow.ReserveBytes(scannedBytes/2+copiedBytes), e.stopping) {
+		if delay = flow.ReserveBytes(byteCount); !background.WaitUnlessStopping(delay, e.stopping) {
 			return context.Canceled
 		}
 	}
 	return e.relocator.writer.FinishAllFiles()
 }
 
-// scanKeys takes one step from start on, and returns where the next begins and the size of what it has read.
-func (c *collection) scanKeys(start []byte, mayConvert bool) (end []byte, scannedBytes int, err error) {
+// scanKeys takes one step of lane, whose first key it advances. It may run concurrently for other lanes unless mayConvert is set.
+func (c *collection) scanKeys(lane *collectionLane, mayConvert bool) error {
 	e := c.engine
 	defer e.memory.ShrinkCache()
 	if c.refreshesIndex {
 		e.index.StartScan()
 		defer e.index.FinishScan()
 	}
-	if len(e.relocator.rows) == 0 {
-		e.changedKeys.ClearKeys()
-	}
-	iterator, err := e.newDataIterator(schema.KeyRange{Start: start, End: schema.DataKeys.End})
+	iterator, err := e.newDataIterator(lane.keys)
 	if err != nil {
-		return nil, 0, err
+		return err
 	}
-	end, victimBytes, maxKeyCount := schema.DataKeys.End, 0, c.keyCount+maxStepKeyCount
+	end, keyCount, scannedBytes, victimBytes := lane.keys.End, int64(0), 0, 0
 	for key, stored := range rows.GetIteratorRows(iterator) {
-		if c.keyCount >= maxKeyCount || scannedBytes+victimBytes >= maxStepBytes {
+		if keyCount >= maxStepKeyCount || scannedBytes+victimBytes >= maxStepBytes {
 			end = bytes.Clone(key)
 			break
 		}
@@ -168,25 +172,26 @@ func (c *collection) scanKeys(start []byte, mayConvert bool) (end []byte, scanne
 		switch {
 		case address.Length == 0:
 			if e.converter.AddRow(key, stored, mayConvert); mayConvert {
-				e.relocator.addRow(key, stored)
+				lane.batch.addRow(key, stored)
 			}
 		case usage == nil || int64(address.Offset+address.Length) > usage.TotalBytes/rows.PageBytes*rows.PayloadBytes:
 			err = e.rows.ValidateAddress(address) // The row is later than the start of the collection, or lost.
 		default:
-			usage.LiveRowCount++
-			if usage.LiveRowBytes += int64(address.Length); usage.IsVictim {
+			if usage.CountLiveRow(address); usage.IsVictim {
 				victimBytes += int(address.Length)
-				e.relocator.addRow(key, stored)
+				lane.batch.addRow(key, stored)
 			}
 		}
 		if err != nil {
 			break
 		}
 		scannedBytes += len(key) + len(stored)
-		if c.keyCount++; c.refreshesIndex {
-			c.updates.AddRow(key, address)
+		if keyCount++; c.refreshesIndex {
+			lane.updates.AddRow(key, address)
 		}
 	}
-	e.index.ApplyUpdates(&c.updates, index.CauseRefresh, e.rows)
-	return end, scannedBytes, cmp.Or(err, iterator.Close())
+	e.index.ApplyUpdates(&lane.updates, index.CauseRefresh, e.rows)
+	c.keyCount.Add(keyCount)
+	lane.keys.Start, lane.scannedBytes = end, scannedBytes
+	return cmp.Or(err, iterator.Close())
 }

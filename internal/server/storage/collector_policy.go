@@ -93,7 +93,7 @@ func (e *engine) chooseVictims() (victims []*rows.File) {
 	slices.SortFunc(usages, func(a, b *rows.Usage) int {
 		return cmp.Compare(float64(b.GarbageBytes+1)/float64(b.TotalBytes+1), float64(a.GarbageBytes+1)/float64(a.TotalBytes+1))
 	})
-	remainingBytes = min(max(remainingBytes, (garbageBytes-maxBytes)/2), garbageBytes/2)
+	remainingBytes = min(max(remainingBytes, garbageBytes-maxBytes), garbageBytes/2)
 	for ; len(usages) > 0; usages = usages[1:] {
 		usage := usages[0]
 		if remainingBytes <= 0 && usage.TotalBytes-usage.GarbageBytes > usage.TotalBytes/nearlyEmptyDivisor {

@@ -157,10 +157,10 @@ func TestRelocationYieldsToALaterFlush(t *testing.T) {
 	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: schema.DataKeys.Start})
 	require.NoError(t, err)
 	for key, stored := range rows.GetIteratorRows(iterator) {
-		e.relocator.addRow(key, stored)
+		e.relocator.batches[0].addRow(key, stored)
 	}
 	require.NoError(t, iterator.Close())
-	_, err = e.relocator.copyRows()
+	_, err = e.relocator.copyRows(&e.relocator.batches[0])
 	require.NoError(t, err)
 	writeQueue(t, store, 0, 1, 0)
 	writeQueue(t, store, 1, 2, 2)

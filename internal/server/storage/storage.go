@@ -92,6 +92,7 @@ type Options struct {
 	snapshotSizes              snapshot.Sizes
 	maxRowFileBytes            int64
 	minGarbageBytes            int64
+	collectionLaneCount        int
 	ignoredFingerprintBitCount int
 	indexLogLimits             indexlog.Limits
 }

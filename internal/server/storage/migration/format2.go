@@ -75,6 +75,9 @@ func (c *Converter) IsShrinkDue(sample space.Sample) bool {
 	return c.hasFoundInlineValue.Load() && sample.AvailableBytes < inlineShrinkFactor*sample.GetLowSpaceBytes()
 }
 
+// HasFoundInlineValue reports whether any collection of this process has passed one.
+func (c *Converter) HasFoundInlineValue() bool { return c.hasFoundInlineValue.Load() }
+
 // IsConverting reports whether rows exist in both forms.
 func (c *Converter) IsConverting() bool { return c.start != nil }
 

@@ -2,6 +2,7 @@ package rows
 
 import (
 	"encoding/binary"
+	"sync/atomic"
 
 	"github.com/forestamp/forestamp/internal/server/storage/disk"
 )
@@ -17,6 +18,12 @@ type Usage struct {
 
 	IsVictim                   bool
 	LiveRowCount, LiveRowBytes int64 // Of the rows passed so far.
+}
+
+// CountLiveRow may run concurrently with itself.
+func (u *Usage) CountLiveRow(address Address) {
+	atomic.AddInt64(&u.LiveRowCount, 1)
+	atomic.AddInt64(&u.LiveRowBytes, int64(address.Length))
 }
 
 // GetLiveBytes adds the page headers to LiveRowBytes.
