@@ -5,8 +5,10 @@ import (
 	"context"
 	"io"
 
+	"github.com/forestamp/forestamp/internal/server/storage/pacing"
 	"github.com/forestamp/forestamp/internal/server/storage/schema"
 	"github.com/forestamp/forestamp/internal/server/storage/snapshot"
+	"github.com/forestamp/forestamp/internal/server/storage/space"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -93,5 +95,18 @@ func (v exportedView) IsReleaseRequired() bool {
 }
 
 func (v exportedView) ReadChunk(chunk []byte, keys schema.KeyRange, maxBytes int) (_, nextKey []byte, _ error) {
+	bounds := v.engine.getSnapshotBounds()
+	v.store.snapshotFlow.SetBounds(bounds)
+	v.store.hashFlow.SetBounds(bounds)
 	return v.readChunk(chunk, keys, maxBytes)
+}
+
+// getSnapshotBounds returns the rates at which snapshots are served. Until a copy ends, the disk must hold every new row and
+// record, and a disk is congested when those are many. A copy therefore yields only while the free space exceeds the live rows.
+func (e *engine) getSnapshotBounds() pacing.Bounds {
+	bounds := pacing.GetBounds(float64(e.options.SnapshotBytesPerSecond))
+	if e.disk.MeasureSpace(e.directory).GetBytesAboveFloor(space.NewData) < e.rows.GetTotals().LiveBytes {
+		bounds.Min = bounds.Max
+	}
+	return bounds
 }
