@@ -43,6 +43,13 @@ func (s *clusterSelection) recordID(address, id string) {
 	s.standbyID.setID(s.selectedID.getID())
 }
 
+// forgetAddress follows the removal of an endpoint. Its last ID would otherwise keep the client in that cluster for good.
+func (s *clusterSelection) forgetAddress(address string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.reportedIDs, address)
+}
+
 // describeConflict returns errOtherCluster with the cluster of each listed address.
 func (s *clusterSelection) describeConflict() error {
 	s.mutex.Lock()

@@ -156,6 +156,7 @@ func (c *Client) forgetRemovedNode(e *endpoint) bool {
 		return false
 	}
 	c.removeEndpoint(e)
+	c.cluster.forgetAddress(e.address)
 	return true
 }
 

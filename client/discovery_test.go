@@ -220,3 +220,34 @@ func TestClientUsesAddedNodesAndForgetsRemovedOnes(t *testing.T) {
 	commitUntil("a call to the added node", func() bool { return addedCallCount.Load() > 0 })
 	commitUntil("the end of the removed endpoint", func() bool { return !slices.Contains(client.ListEndpointAddresses(c), removedAddress) })
 }
+
+func TestClientFollowsAMigrationAfterTheRemovalOfAListedNode(t *testing.T) {
+	startNode := func(identity api.Identity) *apitest.Server {
+		return apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Identity: identity, Handle: apitest.CommitCall})
+	}
+	removed := startNode(api.Identity{Name: "b", StandbyName: "b", ClusterID: "old"})
+	old := startNode(api.Identity{Name: "a", StandbyName: "a", ClusterID: "old", RemovedAddresses: []string{removed.Address}})
+	migrated := startNode(api.Identity{Name: "a", StandbyName: "a", ClusterID: "new"})
+	var target atomic.Pointer[string]
+	c := connectClient(t, client.Options{Endpoints: []string{"listed:1", removed.Address}, Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+		if address == "listed:1" && target.Load() == nil {
+			return nil, syscall.ECONNREFUSED
+		} else if address == "listed:1" {
+			address = *target.Load()
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}})
+	commitUntil := func(description string, condition func() bool) {
+		require.Eventually(t, func() bool {
+			_, err := c.Put(t.Context(), "key", nil)
+			return err == nil && condition()
+		}, time.Minute, time.Millisecond, description)
+	}
+	commitUntil("a commit through the node to remove", func() bool { return true })
+	target.Store(&old.Address)
+	removed.Stop()
+	commitUntil("the end of the removed endpoint", func() bool { return !slices.Contains(client.ListEndpointAddresses(c), removed.Address) })
+	target.Store(&migrated.Address)
+	old.Stop()
+	commitUntil("a commit in the new cluster", func() bool { return true })
+}

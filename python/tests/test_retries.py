@@ -171,6 +171,22 @@ class RetryTest(unittest.IsolatedAsyncioTestCase):
             await client.commit(WRITE)
         self.assertCountEqual([node.address for node in client._router.nodes], [listed.address, added.address])
 
+    async def test_client_follows_a_migration_after_the_removal_of_a_listed_node(self) -> None:
+        removed = ScriptedNode(pb.Node(name="removed", cluster_id="old"))
+        old = ScriptedNode(pb.Node(name="listed", cluster_id="old", removed_addresses=[removed.address]))
+        for node in (removed, old):
+            await node.server.start()
+            self.addAsyncCleanup(node.server.stop, None)
+        client = AsyncClient([old.address, removed.address])
+        self.addAsyncCleanup(client.close)
+        while not all(node.is_connected for node in client._router.nodes):
+            await client.commit(WRITE)
+        await removed.server.stop(None)
+        while len(client._router.nodes) > 1:
+            await client.commit(WRITE)
+        client._router._cluster.record_id(old.address, "new")
+        self.assertTrue(client._router._cluster.accepts_id("new", is_unavailable=False))
+
     @mock.patch.multiple("forestamp._node", _MAX_STAMP_DELAY=3600, _MIN_LATE_DELAY=3600)  # A delayed thread would also move calls to the fallback.
     async def test_fallback_serves_only_while_the_region_is_unavailable(self) -> None:
         client, (first, second, fallback) = await self.start_client(2, fallback_count=1)

@@ -18,6 +18,10 @@ class ClusterSelection:
         elif not self.has_routed_call:
             self._selected_id = ""
 
+    def forget_address(self, address: str) -> None:
+        """The last ID of a removed node would otherwise keep the client in that cluster for good."""
+        self._reported_ids.pop(address, None)
+
     def accepts_id(self, cluster_id: str, is_unavailable: bool) -> bool:
         """Without an ID, an available node runs an earlier release, and an unavailable one may join any cluster before a call arrives."""
         return cluster_id == self._selected_id or not cluster_id and not is_unavailable

@@ -1,0 +1,11 @@
+# A client did not follow a migration after a listed node's group was removed
+
+**Found by** an independent, model-run test of the clients.
+
+**Symptom.** A running Go or Python client refused the new cluster for good, although all its addresses led there.
+
+**Cause.** A client changes its cluster only once every listed address has last led to the new one. It stopped dialing the address of a removed node, but kept that address's last cluster ID.
+
+**Fix.** The ID is deleted with the endpoint.
+
+**Tests.** `client.TestClientFollowsAMigrationAfterTheRemovalOfAListedNode`, and in Python `test_client_follows_a_migration_after_the_removal_of_a_listed_node`.
