@@ -229,5 +229,5 @@ groups:
         expr: forestamp_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} or its issuer expires in {{ $value | humanizeDuration }}."
+          summary: "The certificate of {{ $labels.instance }} or an authority in its ca.crt expires in {{ $value | humanizeDuration }}."
           runbook_url: https://github.com/forestamp/forestamp/blob/main/docs/security.md#renew-and-revoke

@@ -25,7 +25,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	writer.writeGauge("node_info", "Identity of this node.", 1, prometheus.Labels{
 		"node": self.Name, "group": strconv.Itoa(self.Group), "cluster_id": m.sources.Identity.GetClusterID(), "version": config.GetVersion()})
 	if m.Credentials != nil {
-		writer.writeGauge("certificate_expiry_timestamp_seconds", "Expiry of the node's certificate, or of its issuer if that is earlier.", float64(m.Credentials.GetExpiry().Unix()), nil)
+		writer.writeGauge("certificate_expiry_timestamp_seconds", "Expiry of the node's certificate, or of an authority in its ca.crt if that is earlier.", float64(m.Credentials.GetExpiry().Unix()), nil)
 	}
 	configuration := admin.DescribeConfiguration(m.GetCluster(), m.Self)
 	writer.writeGauge("configuration_digest", "A hash of the version, and of the settings and addresses in effect. It is equal on all nodes.",

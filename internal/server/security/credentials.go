@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,12 +31,8 @@ func LoadNode(directory string, nodeNames []string, self topology.NodeID) (*Node
 			// Verify accepts any one of its KeyUsages, and a node both accepts and dials connections.
 			for usage, name := range map[x509.ExtKeyUsage]string{x509.ExtKeyUsageServerAuth: "server", x509.ExtKeyUsageClientAuth: "client"} {
 				options := x509.VerifyOptions{Roots: material.authorities, DNSName: peerServerName, KeyUsages: []x509.ExtKeyUsage{usage}}
-				chains, err := leaf.Verify(options)
-				if err != nil {
+				if _, err := leaf.Verify(options); err != nil {
 					return fmt.Errorf("verify for %s authentication: %w", name, err)
-				}
-				if expiry := getLatestChainExpiry(chains); material.expiresAt.IsZero() || expiry.Before(material.expiresAt) {
-					material.expiresAt = expiry
 				}
 			}
 			return nil
@@ -118,20 +113,9 @@ func (c *NodeCredentials) VerifyPeer(state tls.ConnectionState, node topology.No
 	return verifyNodeName(certificate, names[node])
 }
 
-// GetExpiry returns the time at which the node's current certificate or its issuer expires, whichever is earlier.
+// GetExpiry returns the time at which the node's current certificate or one of the authorities that it trusts expires.
 func (c *NodeCredentials) GetExpiry() time.Time {
 	return c.reloader.getMaterial().expiresAt
-}
-
-// getLatestChainExpiry returns the time after which each of chains has an expired certificate.
-func getLatestChainExpiry(chains [][]*x509.Certificate) (latest time.Time) {
-	for _, chain := range chains {
-		earliest := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
-		if earliest.NotAfter.After(latest) {
-			latest = earliest.NotAfter
-		}
-	}
-	return latest
 }
 
 func verifyNodeName(certificate *x509.Certificate, expectedName string) error {

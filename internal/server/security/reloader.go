@@ -3,9 +3,12 @@ package security
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -17,7 +20,7 @@ const reloadInterval = time.Second
 type keyMaterial struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
-	expiresAt   time.Time // Set only for a node; see NodeCredentials.GetExpiry.
+	expiresAt   time.Time // See NodeCredentials.GetExpiry.
 }
 
 // reloader rereads a certificate, its key and the trusted authorities when a
@@ -67,6 +70,7 @@ func (r *reloader) loadFiles() error {
 	if material.certificate, err = tls.LoadX509KeyPair(r.files.Certificate, r.files.Key); err != nil {
 		return fmt.Errorf("load %s and %s: %w", r.files.Certificate, r.files.Key, err)
 	}
+	material.expiresAt = getEarliestExpiry(material.certificate.Leaf, authoritiesPEM)
 	if r.validate != nil {
 		if err := r.validate(material); err != nil {
 			return fmt.Errorf("%s: %w", r.files.Certificate, err)
@@ -74,4 +78,18 @@ func (r *reloader) loadFiles() error {
 	}
 	r.material = material
 	return nil
+}
+
+// getEarliestExpiry covers every authority, because any may have issued a client's certificate.
+// One that has been renewed counts with its latest certificate, and one that has already expired does not count.
+func getEarliestExpiry(leaf *x509.Certificate, authoritiesPEM []byte) time.Time {
+	expiries := map[string]time.Time{}
+	for block, rest := pem.Decode(authoritiesPEM); block != nil; block, rest = pem.Decode(rest) {
+		if authority, err := x509.ParseCertificate(block.Bytes); err == nil && authority.NotAfter.After(time.Now()) {
+			if key := string(authority.RawSubjectPublicKeyInfo); authority.NotAfter.After(expiries[key]) {
+				expiries[key] = authority.NotAfter
+			}
+		}
+	}
+	return slices.MinFunc(append(slices.Collect(maps.Values(expiries)), leaf.NotAfter), time.Time.Compare)
 }

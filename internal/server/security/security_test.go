@@ -202,4 +202,12 @@ func TestExpiryIsLimitedByTheIssuer(t *testing.T) {
 
 	require.NoError(t, os.WriteFile(authorityPath, append(issuerPEM, renewedPEM...), 0o644))
 	require.Equal(t, nodeExpiry, loadFirstNode(t, authority).GetExpiry(), "one valid chain suffices")
+
+	clientAuthority := newTestAuthority(t).signer
+	clientIssuer := *clientAuthority.Leaf
+	clientIssuer.NotAfter = issuer.NotAfter
+	clientIssuerDER, err := x509.CreateCertificate(rand.Reader, &clientIssuer, &clientIssuer, clientIssuer.PublicKey, clientAuthority.PrivateKey)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(authorityPath, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: clientIssuerDER}), renewedPEM...), 0o644))
+	require.Equal(t, clientIssuer.NotAfter, loadFirstNode(t, authority).GetExpiry(), "an issuer of only client certificates counts too")
 }
