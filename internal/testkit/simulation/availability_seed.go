@@ -79,7 +79,6 @@ func newAvailabilityInjector(c *cluster, group int) *availabilityInjector {
 // runAvailabilitySeed changes the faults of a group in steps. Snapshots end only in a step of their own.
 func (c *cluster) runAvailabilitySeed() {
 	c.initializeCluster()
-	c.activateMaxVersion()
 	f := newAvailabilityInjector(c, c.IntN(c.layout.GroupCount))
 	if c.drawBool(0.7) {
 		var behind []*host
@@ -263,16 +262,28 @@ func (f *availabilityInjector) findQuorum() []*host {
 	majority := len(f.replicas)/2 + 1
 	hasQuorum := trustedCount >= majority || trustedCount+completeCount > majority ||
 		trustedCount+completeCount == majority && majority+attestedCount == len(f.replicas)
-	if !hasQuorum || !f.canExecute(members[0]) {
+	if !hasQuorum || !f.canExecute(members) {
 		return nil
 	}
 	return members
 }
 
-// canExecute reports whether h executes slots without a snapshot. The records that a majority of the stores has passed may be deleted.
-func (f *availabilityInjector) canExecute(h *host) bool {
-	isStalled := f.now < h.process.runners[protocol.RoleExecution].starvedUntil
-	return !isStalled && !h.process.snapshotPending && !f.hasMajorityResolved(f.group, h.disk.visible.appliedSlot+maxCurrentLag)
+// canExecute reports whether the first of members, which has the most recent store, executes slots
+// without a snapshot. The records that a majority of the stores has passed may be deleted.
+func (f *availabilityInjector) canExecute(members []*host) bool {
+	h := members[0]
+	if f.now < h.process.runners[protocol.RoleExecution].starvedUntil || h.process.snapshotPending {
+		return false
+	}
+	if !f.hasMajorityResolved(f.group, h.disk.visible.appliedSlot+maxCurrentLag) {
+		return true
+	}
+	// Two majorities share a replica, so the best store of a quorum can trail a majority only if a member has lost writes.
+	if !slices.ContainsFunc(members, func(member *host) bool { return member.loss != noLoss }) {
+		f.failf("no progress: a majority has passed every store of a quorum in group %d that has lost no write", f.group)
+	}
+	f.countEvent("quorum_without_records")
+	return false
 }
 
 // checkCommits requires one commit after another for admissionTime, if the group has a quorum, and reports whether it had one.

@@ -14,6 +14,8 @@ import (
 type profile struct {
 	Layout        topology.Layout
 	RequestWindow time.Duration
+	// ActivatesMaxVersion makes wire.MaxVersion the active version before the first fault, as init does.
+	ActivatesMaxVersion bool
 	// Settings are those of every process, except that each constant differs with
 	// probability NodeVariation.
 	Settings      nodeSettings

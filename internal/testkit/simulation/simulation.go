@@ -17,6 +17,9 @@ const progressTimeout = 30 * time.Second
 // maxSeedEventCount is about 50 times the events of a long seed.
 const maxSeedEventCount = 20_000_000
 
+// minVersionSeedInterval is the distance between the seeds that stay at wire.MinVersion, as a cluster does until its upgrade is finalized.
+const minVersionSeedInterval = 3
+
 // Options selects the diagnostics of a run. They do not change its course.
 type Options struct {
 	Log       io.Writer // Receives the faults, calls and replies, if not nil.
@@ -40,7 +43,9 @@ type Report struct {
 func Run(seed uint64, options Options) Report {
 	s := newScheduler(seed)
 	s.maxEventCount = maxSeedEventCount
-	c := newCluster(s, drawSeedProfile(s, seed), options)
+	seedProfile := drawSeedProfile(s, seed)
+	seedProfile.ActivatesMaxVersion = seed%minVersionSeedInterval != 0 || seed >= FirstAvailabilitySeed
+	c := newCluster(s, seedProfile, options)
 	c.logf("seed %d: %+v", seed, c.profile)
 	err := c.catchFailure(func() {
 		if seed >= FirstAvailabilitySeed {
@@ -58,9 +63,7 @@ func Run(seed uint64, options Options) Report {
 		if c.profile.ChangesTopology {
 			c.topology = newTopologyChanges(c)
 		}
-		if c.initializeCluster(); c.profile.MovesShards && seed%3 != 0 {
-			c.activateMaxVersion()
-		}
+		c.initializeCluster()
 		if c.profile.OutageDuration > 0 {
 			c.runOutagePhase()
 		}
@@ -139,7 +142,9 @@ func (c *cluster) initializeCluster() {
 	if result == nil {
 		c.failf("no progress: expected the first request to commit within %v", progressTimeout)
 	}
-	c.recorder.setupPosition = result.Position
+	if c.recorder.setupPosition = result.Position; c.profile.ActivatesMaxVersion {
+		c.activateMaxVersion()
+	}
 }
 
 func (c *cluster) runFaultPhase() {
