@@ -22,7 +22,8 @@ import (
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
-// feedNode sends heartbeats, each with a token that consists of the one that it resumes and its region.
+// feedNode sends responses, each with a token that consists of the one that it resumes and its region,
+// and with one transaction whose slot is the length of that token.
 type feedNode struct {
 	apitest.Backend
 	isDown atomic.Bool
@@ -31,7 +32,8 @@ type feedNode struct {
 func (n *feedNode) Watch(ctx context.Context, request *pb.WatchRequest, send func(*pb.WatchResponse) error) *pb.Error {
 	for token := request.GetAfterToken(); ctx.Err() == nil && !n.isDown.Load(); time.Sleep(20 * time.Millisecond) {
 		token = fmt.Sprint(token, n.Identity.Region)
-		_ = send(&pb.WatchResponse{Token: token}) // ctx ends with the stream.
+		transaction := &pb.Transaction{Position: txn.NewPosition(uint64(len(token)), 0).String(), RequestId: txn.NewRequestID(time.Now(), 0, 0).String()}
+		_ = send(&pb.WatchResponse{Token: token, Transactions: []*pb.Transaction{transaction}}) // ctx ends with the stream.
 	}
 	return &pb.Error{Code: pb.Error_UNAVAILABLE, Outcome: pb.Error_NOT_COMMITTED}
 }
@@ -50,7 +52,11 @@ func TestWatchReturnsToItsRegion(t *testing.T) {
 	var token string
 	for batch, err := range c.Watch(ctx, client.WatchOptions{}) {
 		require.NoError(t, err)
-		require.True(t, len(batch.Token) > len(token) && strings.HasPrefix(batch.Token, token), "%q does not resume %q", batch.Token, token)
+		require.NotEmpty(t, batch.Transactions)
+		require.Equal(t, token, batch.Token[:len(batch.Token)-len(batch.Transactions)], "a response is repeated or missing")
+		for index, transaction := range batch.Transactions {
+			require.Equal(t, txn.NewPosition(uint64(len(token)+index+1), 0).String(), transaction.Position.String())
+		}
 		if token = batch.Token; strings.HasSuffix(token, "L") {
 			break
 		}

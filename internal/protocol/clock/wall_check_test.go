@@ -42,6 +42,9 @@ func TestStartOfABareMajorityConfirmsNoWallClockThatIsBehind(t *testing.T) {
 				n.restartAllHosts(5 * time.Second)
 				n.requireNoWrongConfirmation(t, settlingTime)
 				require.True(t, n.isSynchronized())
+				// The same three clocks could be one correct and two ahead, so the start takes the lowest.
+				n.requireError(t, time.Second, -lag, maxWallError)
+				require.False(t, n.hosts[0].IsConfirmedByWalls())
 
 				n.setRegionsSilent(false, 3, 4)
 				n.requireNoWrongConfirmation(t, settlingTime)

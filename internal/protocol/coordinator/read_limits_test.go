@@ -86,3 +86,28 @@ func TestSnapshotReadOfABlockedGroupThatLagsIsNotOverloaded(t *testing.T) {
 		require.Nil(t, reply.Err)
 	}
 }
+
+func TestSnapshotReadIsNotOverloadedWhileAnotherGroupIsBlockedAndLags(t *testing.T) {
+	h := newExactHarness(t, coordinator.DefaultTuning)
+	h.startPolling()
+	h.downGroups, h.context.View.Groups[otherGroup].Lag = []int{otherGroup}, time.Minute
+	h.runFor(time.Second)
+	servedCount, _ := h.offerSnapshotReads(100*time.Millisecond, 100*time.Microsecond)
+	require.Greater(t, servedCount, 190)
+	for _, reply := range h.replies {
+		require.Nil(t, reply.Err)
+	}
+}
+
+// No replica answers, so the read ends with a timeout.
+func TestSnapshotReadThatIncludesABlockedGroupThatLagsIsNotOverloaded(t *testing.T) {
+	h := newExactHarness(t, coordinator.DefaultTuning)
+	h.startPolling()
+	h.downGroups, h.context.View.Groups[otherGroup].Lag = []int{otherGroup}, time.Minute
+	h.runFor(time.Second)
+	request := h.newRequest(txn.Get)
+	request.Snapshot = new(txn.SnapshotRead)
+	h.submitCall(txn.Call{Request: request})
+	h.runUntil("the reply to the read", func() bool { return len(h.replies) > 0 })
+	h.requireError(txn.CodeUnavailable)
+}

@@ -60,7 +60,10 @@ func (run *randomRun) checkResult(sender *replica, message *wire.Result) {
 	}
 }
 
-// checkReport requires that all copies of a report, derived ones included, are equal where they are evaluated,
+// minOmittedReportBytes is the size from which the report of a read has its values only where it is evaluated.
+const minOmittedReportBytes = 1 << 10
+
+// checkReport requires that all copies of a report, derived ones included, are equal but for minOmittedReportBytes,
 // and that none leaves before its group has decided the attempt, and every participant
 // of every conflicting predecessor has decided that predecessor.
 func (run *randomRun) checkReport(sender *replica, sent message, report *wire.Report) {
@@ -73,12 +76,16 @@ func (run *randomRun) checkReport(sender *replica, sent message, report *wire.Re
 	switch first, found := run.reports[key]; {
 	case attempt.plan.ReadOnly && !isEvaluated && attempt.isIncluded(report.Group) && report.Data.GetVerdict() == txn.VerdictExcluded:
 		run.eventCounts["report without values"]++
+		run.hasOmittedValues[key] = true
 	case found:
 		require.Equal(run.t, first, report.Data, "the reports of group %d for attempt %v differ", report.Group, report.Ref)
 		return
 	default:
 		run.reports[key] = report.Data
 		require.Equal(run.t, attempt.isIncluded(report.Group), report.Data.GetVerdict() != txn.VerdictExcluded, "the report for %v contradicts its decision", attempt.Ref)
+	}
+	if complete, found := run.reports[key]; found && run.hasOmittedValues[key] {
+		require.GreaterOrEqual(run.t, len(complete), minOmittedReportBytes, "a copy of the report of group %d for attempt %v has no values", report.Group, report.Ref)
 	}
 	for _, predecessor := range attempt.predecessors[report.Group] {
 		for _, group := range predecessor.plan.Groups {

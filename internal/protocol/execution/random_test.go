@@ -36,11 +36,12 @@ type randomRun struct {
 	// undecidedRate is the probability that a batch is delivered before its decision.
 	lossRate, undecidedRate float64
 
-	durableStores []store        // By node.
-	cuts          [][]state.Slot // By node, accepted and not reached.
-	reports       map[reportKey]txn.Report
-	eventCounts   map[string]uint64
-	reader        *localReader // Nil in most runs.
+	durableStores    []store        // By node.
+	cuts             [][]state.Slot // By node, accepted and not reached.
+	reports          map[reportKey]txn.Report
+	hasOmittedValues map[reportKey]bool // Some copy of the report had no values.
+	eventCounts      map[string]uint64
+	reader           *localReader // Nil in most runs.
 }
 
 func TestExecutionMatchesSerialModel(t *testing.T) {
@@ -74,7 +75,7 @@ func newRandomRun(t *testing.T, seed uint64, eventCounts map[string]uint64) *ran
 	run := &randomRun{
 		workload: newWorkload(random, layout), t: t, eventCounts: eventCounts,
 		lossRate: pickOne(random, 0, 0.02, 0.3), undecidedRate: pickOne(random, 0, 0.1, 0.6),
-		reports: map[reportKey]txn.Report{}, cuts: make([][]state.Slot, layout.NodeCount()),
+		reports: map[reportKey]txn.Report{}, hasOmittedValues: map[reportKey]bool{}, cuts: make([][]state.Slot, layout.NodeCount()),
 	}
 	for node := range topology.NodeID(layout.NodeCount()) {
 		r := newReplica(t, layout, node)

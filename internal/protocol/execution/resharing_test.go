@@ -47,6 +47,34 @@ func TestReshareForOneEvaluatorPostponesNoOther(t *testing.T) {
 	require.Empty(t, r.runFor(100*time.Millisecond).listSharedRefs())
 }
 
+func TestWindowBoundsTheVolumeOfReshares(t *testing.T) {
+	const chainLength = 400
+	layout := protocoltest.NewLayout(5, 12)
+	r := newReplica(t, layout, 0)
+	r.context.QueueBytes = 2 << 20
+	r.deliverChain("account", chainLength)
+	windowLength := len(r.runFor(50 * time.Millisecond).listSharedRefs())
+	require.Less(t, windowLength, chainLength/4)
+	require.Positive(t, windowLength)
+	subscribeRegions := func() (messages traffic) {
+		for region := 1; region < layout.RegionCount; region++ {
+			r.handleMessage(layout.GetNode(region, 1), &wire.Subscription{EvaluatorGroup: 2})
+			messages = append(messages, r.runTick()...)
+		}
+		return messages
+	}
+	require.LessOrEqual(t, len(subscribeRegions().listSharedRefs()), (layout.RegionCount-1)*windowLength)
+
+	// The chain stays blocked, and the subscriptions are renewed. Only the local evaluator gets it again, at doubling intervals.
+	var messages traffic
+	for end := r.context.Now + 900*time.Millisecond; r.context.Now < end; {
+		messages = append(messages, subscribeRegions()...)
+	}
+	require.NotEmpty(t, messages.listSharedRefs())
+	require.LessOrEqual(t, len(messages.listSharedRefs()), 4*windowLength)
+	require.Less(t, len(messages.selectReceiver(layout.GetNode(1, 2)).listSharedRefs()), windowLength/2)
+}
+
 // A pull from another region resolves each attempt of a lost chain before a long reshare interval has passed.
 func TestReportFromAnotherRegionCausesAReshareUnlessTheLocalReplicaIsSlow(t *testing.T) {
 	for health, expectsReshare := range map[wire.Health]bool{wire.Healthy: true, wire.Slow: false} {

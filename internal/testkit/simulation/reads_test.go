@@ -113,16 +113,23 @@ func TestIsolatedRegionServesSnapshotsWithinTheirBounds(t *testing.T) {
 }
 
 func TestIsolatedRegionAnswersNoStrictRead(t *testing.T) {
-	t.Parallel()
+	// A read also waits for the slot of its arrival, which hides a missing bound unless the coordinator's clock is far behind.
+	for _, lag := range []time.Duration{0, 400 * millisecond} {
+		runCase(t, fmt.Sprint("lag=", lag), func(t *testing.T) { readInIsolatedRegion(t, lag) })
+	}
+}
+
+func readInIsolatedRegion(t *testing.T, lag time.Duration) {
 	runScript(t, newScriptProfile(3, 2), func(s *script) {
 		s.commitOnce(s.hosts[0], s.newIncrement())
 		s.runFor(time.Second)
+		// With a trailing clock, its replica has not voted on the slot of the write when that ends.
+		s.getHost(2, 0).clock.setDrift(s.now, -0.9)
+		s.runFor(lag)
 		// The region hears nothing new, but still counts the others as connected.
 		defer s.network.addLinkFault(700*millisecond, func(from, to topology.NodeID) bool {
 			return s.layout.GetRegion(from) != 2 && s.layout.GetRegion(to) == 2
 		})()
-		// With a trailing clock, its replica has not voted on the slot of the write when that ends.
-		s.getHost(2, 0).clock.setDrift(s.now, -0.9)
 		s.commitOnce(s.hosts[0], s.newIncrement())
 		s.getHost(2, 0).clock.setDrift(s.now, 0)
 		for _, read := range []txn.Request{newRead(s.newCounterRequest(txn.Add), nil), newRead(newTransfer(s.getGroupKey(0)), nil)} {

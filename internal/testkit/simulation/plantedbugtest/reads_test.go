@@ -17,8 +17,7 @@ func TestScriptsDetectPlantedBugsOfStrictReads(t *testing.T) {
 		{"a read of several partitions is at the highest bound", inversion, "max(bound, r.minSlot, 1)\n", "max(bound, r.minSlot, 1)\nr.minSlot = minSlot\n"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
-			// With nearly correct clocks, the wait for the slot of the arrival would hide a missing bound.
-			edits := newEdits("coordinator/strict_reads.go", bug.old, bug.new, "state.GetEndedSlot(r.arrivalTime)", "0")
+			edits := newEdits("coordinator/strict_reads.go", bug.old, bug.new)
 			if bug.test == inversion {
 				edits = newEdits("coordinator/strict_reads.go", bug.old, bug.new, "r.isOptimistic = hasSeveralPartitions(plan)", "r.isOptimistic = false",
 					"}) && c.takeDetourBudget(r)", "}) && false")
