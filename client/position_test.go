@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -20,14 +21,15 @@ import (
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
-// commitUnary returns the first answer of node other than Unavailable, with which it refuses calls briefly after a stall of the host.
+// commitUnary returns the answer of node. It repeats the call if node is unavailable after a fault or a stall of the host.
 func commitUnary(cluster *localclustertest.Cluster, node config.Node, request *pb.CommitRequest) (response *pb.CommitResponse, err error) {
 	connection, err := grpc.NewClient(node.ClientAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(cluster.T, err)
 	defer func() { require.NoError(cluster.T, connection.Close()) }()
 	cluster.WaitUntil("an available node", func() bool {
+		startTime := time.Now()
 		response, err = pb.NewForestampClient(connection).Commit(cluster.NewTimeoutContext(), request)
-		return status.Code(err) != codes.Unavailable
+		return status.Code(err) != codes.Unavailable || !cluster.HasFailureCause(startTime)
 	})
 	return response, err
 }
@@ -35,10 +37,11 @@ func commitUnary(cluster *localclustertest.Cluster, node config.Node, request *p
 // postCommit is commitUnary for HTTP. It decodes the answer into decoded.
 func postCommit(cluster *localclustertest.Cluster, node config.Node, body string, decoded any) (statusCode int) {
 	cluster.WaitUntil("an available node", func() bool {
+		startTime := time.Now()
 		response, err := http.Post("http://"+node.HTTPAddress+"/v1/commit", "application/json", strings.NewReader(body))
 		require.NoError(cluster.T, err)
 		defer func() { require.NoError(cluster.T, response.Body.Close()) }()
-		if statusCode = response.StatusCode; statusCode == http.StatusServiceUnavailable {
+		if statusCode = response.StatusCode; statusCode == http.StatusServiceUnavailable && cluster.HasFailureCause(startTime) {
 			return false
 		}
 		require.NoError(cluster.T, json.NewDecoder(response.Body).Decode(decoded))

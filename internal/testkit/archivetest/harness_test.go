@@ -75,7 +75,6 @@ var rangePattern = regexp.MustCompile(`from (\S+Z) to (\S+Z)`)
 type timeRange struct{ first, last time.Time }
 
 // listRanges returns the restorable ranges that include changes, or nil while the newest changes lack a verified base.
-// A base can be complete before the changes up to it are stored. Until then it is a range of one instant, which is no gap.
 func (f *fixture) listRanges() (ranges []timeRange) {
 	output, err := f.runCommand("archive", "status", f.location)
 	if err != nil {

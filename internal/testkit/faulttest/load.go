@@ -105,11 +105,18 @@ func (l *TradeLoad) CommitUntilAnswered(region int, transaction *client.Txn) *cl
 			if result, err = l.CommitUnrecorded(region, transaction); errors.Is(err, client.ErrOutcomeUnknown) && errors.As(err, &callError) {
 				transaction.ID = callError.RequestID
 			}
+			require.False(l.T, isFinal(err), "%v", err)
 			return err == nil
 		})
 		return result, err
 	})
 	return answer
+}
+
+// isFinal reports whether the manual forbids a client to repeat the call that failed with err.
+func isFinal(err error) bool {
+	failure, isFailure := errors.AsType[*client.Error](err)
+	return isFailure && !failure.IsRetryable() && !errors.Is(err, context.DeadlineExceeded)
 }
 
 // WaitForTrades waits for trades that started after this call to commit in the
@@ -207,11 +214,14 @@ func (l *TradeLoad) listSnapshotCounts() (counts []float64) {
 	return counts
 }
 
-// RetryUnrecorded returns the result of a transaction with an ID, or nil after localclustertest.WaitTimeout.
+// RetryUnrecorded returns the result of a transaction with an ID, or nil after a final error or localclustertest.WaitTimeout.
 func (l *TradeLoad) RetryUnrecorded(region int, transaction *client.Txn) *client.Result {
 	for deadline := time.Now().Add(localclustertest.WaitTimeout); time.Now().Before(deadline); {
 		if result, err := l.CommitUnrecorded(region, transaction); err == nil {
 			return result
+		} else if isFinal(err) {
+			l.T.Error(err)
+			break
 		}
 	}
 	return nil

@@ -99,32 +99,37 @@ func (c *Cluster) ConnectClient(region int) *client.Client {
 	return regionClient
 }
 
-// RetryCommit repeats transaction after each retryable error, for at most WaitTimeout, and keeps its request ID once the outcome
-// is unknown. All replicas share one host, whose stalls can outlast the client's own retries. Any goroutine may call it.
+// HasFailureCause reports whether a fault of the test, a starting node or a stall of the host can explain the failure of a call from startTime.
+func (c *Cluster) HasFailureCause(startTime time.Time) bool {
+	return c.HasFault() || HasHostStalled(startTime)
+}
+
+// RetryCommit gives transaction the attempts of a client with default options. It repeats a retryable error beyond those, for at most WaitTimeout,
+// only after a fault or a stall of the host, and keeps the request ID once the outcome is unknown. Any goroutine may call it.
 func (c *Cluster) RetryCommit(committer *client.Client, transaction *client.Txn) (*client.Result, error) {
-	attempt := *transaction
-	for deadline := time.Now().Add(WaitTimeout); ; time.Sleep(20 * time.Millisecond) {
+	attempt, attemptCount, startTime, hasCause := *transaction, 0, time.Now(), c.HasFault()
+	for backoff := 100 * time.Millisecond; ; backoff = min(2*backoff, time.Second) {
 		result, err := committer.Commit(c.T.Context(), &attempt)
 		failure, isFailure := errors.AsType[*client.Error](err)
-		if !isFailure || !failure.IsRetryable() || c.T.Context().Err() != nil || c.Err() != nil || time.Now().After(deadline) {
+		if !isFailure || !failure.IsRetryable() || c.T.Context().Err() != nil || c.Err() != nil || time.Since(startTime) > WaitTimeout {
 			return result, err
 		}
-		if c.T.Log(err); failure.OutcomeUnknown {
+		hasCause = hasCause || c.HasFailureCause(startTime)
+		if attemptCount += 1 + failure.RetryCount; attemptCount >= client.DefaultMaxAttempts && !hasCause {
+			return nil, fmt.Errorf("%d attempts have failed without a fault or a stall of the host: %w", attemptCount, err)
+		}
+		if c.T.Logf("repeating a commit after %d attempts, HasFault=%v: %v", attemptCount, c.HasFault(), err); failure.OutcomeUnknown {
 			attempt.ID = failure.RequestID
 		}
+		time.Sleep(max(failure.RetryAfter, backoff))
 	}
 }
 
-// RequireCommit repeats RetryCommit until transaction has a result, and requires that it has committed.
-func (c *Cluster) RequireCommit(committer *client.Client, transaction *client.Txn) (result *client.Result) {
+// RequireCommit requires that RetryCommit commits transaction.
+func (c *Cluster) RequireCommit(committer *client.Client, transaction *client.Txn) *client.Result {
 	c.T.Helper()
-	c.WaitUntil("a result", func() bool {
-		var err error
-		if result, err = c.RetryCommit(committer, transaction); err != nil {
-			c.T.Log(err)
-		}
-		return err == nil
-	})
+	result, err := c.RetryCommit(committer, transaction)
+	require.NoError(c.T, err)
 	require.True(c.T, result.IsCommitted())
 	return result
 }

@@ -59,6 +59,7 @@ func BuildBinary(t testing.TB) string {
 // of a process fails the test, and a failed test prints the logs.
 func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
+	startStallMonitor()
 	if options.Binary == "" {
 		options.Binary = BuildBinary(t)
 	}

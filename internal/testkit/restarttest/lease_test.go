@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/server/admin"
+	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/localcluster"
 )
 
@@ -31,6 +32,7 @@ func TestConcurrentLeaseRequestsAdmitOneNodePerGroupAndRegion(t *testing.T) {
 	}
 	cluster.WaitUntil("a granted request", func() bool {
 		var requests sync.WaitGroup
+		startTime := time.Now()
 		for index, member := range members {
 			requests.Go(func() {
 				err := coordinators[index].AcquireRestartLease(t.Context(), member.Name, time.Hour)
@@ -40,7 +42,9 @@ func TestConcurrentLeaseRequestsAdmitOneNodePerGroupAndRegion(t *testing.T) {
 			})
 		}
 		requests.Wait()
-		return slices.Contains(isGranted, true)
+		hasGrant := slices.Contains(isGranted, true)
+		require.True(t, hasGrant || localclustertest.HasHostStalled(startTime), "every request is refused")
+		return hasGrant
 	})
 	var groups []uint32
 	var regions []string

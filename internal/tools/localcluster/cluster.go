@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/server/admin"
@@ -70,6 +71,7 @@ type Cluster struct {
 	fail        context.CancelCauseFunc
 	lifetime    context.Context // Canceled by Close.
 	endLifetime context.CancelFunc
+	hasFault    atomic.Bool // See HasFault.
 
 	mutex sync.Mutex
 	file  *config.Cluster // Replaced, never modified.
@@ -112,6 +114,7 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if err != nil {
 		return nil, err
 	}
+	c.hasFault.Store(false)
 	return c, nil
 }
 
@@ -188,8 +191,17 @@ func (c *Cluster) getSettings() emulation.Settings {
 
 // WaitUntilReady waits until every node admits requests and has finished rebuilding.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	return c.useAdminClient(ctx, func(ctx context.Context, client *admin.ClusterClient) error { return client.WaitUntilHealthy(ctx) })
+	err := c.useAdminClient(ctx, func(ctx context.Context, client *admin.ClusterClient) error { return client.WaitUntilHealthy(ctx) })
+	if err == nil {
+		c.hasFault.Store(false)
+	}
+	return err
 }
+
+// HasFault reports whether a fault was injected or a process started since Start or WaitUntilReady last found every node healthy.
+func (c *Cluster) HasFault() bool { return c.hasFault.Load() }
+
+func (c *Cluster) recordFault() { c.hasFault.Store(true) }
 
 // CompareChecksums returns an error unless the replicas of each group have the
 // same state at one slot. Every node must be running.

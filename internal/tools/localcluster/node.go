@@ -158,6 +158,7 @@ func (n *Node) ExpectExit(timeout time.Duration, cause func() error) (string, er
 		return "", errNotRunning
 	}
 	p.exitExpected.Store(true)
+	n.cluster.recordFault()
 	if err := cause(); err != nil {
 		return "", err
 	}
@@ -185,7 +186,10 @@ func (n *Node) SetDiskFull(full bool) error {
 }
 
 // FillDisk takes all free space of the node's emulated disk, as another program would.
-func (n *Node) FillDisk() error { return n.callChild("FillDisk", n.GetDataDirectory(), nil) }
+func (n *Node) FillDisk() error {
+	n.cluster.recordFault()
+	return n.callChild("FillDisk", n.GetDataDirectory(), nil)
+}
 
 // SetSyncFailing makes syncs fail with EIO, which stops the process; see ExpectExit.
 func (n *Node) SetSyncFailing(failing bool) error {
@@ -224,6 +228,7 @@ func (n *Node) updateDiskFaults(update func(*Faults)) error {
 func (n *Node) updateFaults(update func(*Faults)) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	n.cluster.recordFault()
 	update(&n.faults)
 	return n.sendFaults()
 }
@@ -265,6 +270,7 @@ func (n *Node) sendSignal(signal syscall.Signal) error {
 	if n.process == nil {
 		return nil
 	}
+	n.cluster.recordFault()
 	return ignoreExited(n.process.command.Process.Signal(signal))
 }
 
@@ -277,6 +283,7 @@ func (n *Node) samplePeakRSS() {
 }
 
 func (n *Node) killProcess() {
+	n.cluster.recordFault()
 	if n.process == nil {
 		return
 	}

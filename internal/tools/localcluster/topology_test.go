@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,17 +48,19 @@ func (o operator) listEnvironment(endpoints ...string) []string {
 	return environment
 }
 
-// requireOutput repeats a command that is idempotent, because a busy host can make a node unhealthy for a moment.
+// requireOutput requires the success of an idempotent command. It repeats that only after a stall of the host, which can make any node unhealthy.
 func (o operator) requireOutput(expected string, arguments ...string) {
 	o.T.Helper()
 	o.WaitUntil(fmt.Sprint("the success of ", arguments), func() bool {
+		startTime := time.Now()
 		output, err := o.runCommand(arguments...)
-		if err != nil {
-			o.T.Log(output)
-		} else {
-			require.Contains(o.T, output, expected)
+		if err != nil && localclustertest.HasHostStalled(startTime) {
+			o.T.Logf("repeating %v: %s", arguments, output)
+			return false
 		}
-		return err == nil
+		require.NoError(o.T, err, "%v: %s", arguments, output)
+		require.Contains(o.T, output, expected)
+		return true
 	})
 }
 
