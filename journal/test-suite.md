@@ -186,3 +186,32 @@ No document promises a duration, and a change must still complete, so no promise
 is down. If the node had stopped with 6 MiB of the items' records and 10 MiB of log, the directory held 4 MiB more than the disk, which no real disk can, and the start waited although it had its reserve.
 The tests with that filler now first wait until those records are deleted, as they already were in most runs. So does the case with a blocked store, which shares their set-up.
 A model-run review found the same assertions, on that narrower set-up.
+
+## A subset for 2 cores
+
+`go test ./...` had not finished after 46 minutes on 2 cores. With `-short`, which then omitted only the planted bugs and some long waits, three packages still exceeded 5 minutes on 4 contended cores.
+
+| option | result |
+| --- | --- |
+| Make the tests cheaper | The profile of execution's model is flat, and a search for a planted bug mostly runs seeds. The scripts of `simulation` alone take 750 s of CPU time, most of it under load that their limits need. |
+| `t.Skip` in each long test | Not chosen: over 200 tests would need one, and each new test with servers would lengthen the subset. |
+| `TestMain` names the tests that `-short` includes or excludes | Chosen. A package with servers includes a few tests, and fails if one of those names is gone. The others exclude their longest. CI runs all. |
+
+## Retries that need a cause
+
+`RequireCommit` repeated every error for 2 minutes, and the tests of `topology` every failed command. Without any retry, a stall of the shared host fails a test, as it had done in CI.
+A commit now gets the five attempts of a default client. Further ones need a retryable error, and either a fault or a start since every node was last healthy, or a stall that the kernel has measured:
+30 ms of pressure, stolen time or a late timer within 100 ms. A command of `topology` and a round of lease requests are repeated only after such a stall.
+The nodes' own reports of stalls were not used, because a bug can cause those. On a host that is saturated throughout, every retryable error is still repeated, and logged.
+
+## Tests that had become weaker since 6b63c96
+
+| test | remedy |
+| --- | --- |
+| `TestWatchReturnsToItsRegion` accepted any longer token, because the client now merges responses. | Each response has a transaction, which must arrive exactly once. |
+| The snapshot read beside another group's outage was replaced by one of the blocked group. | All three cases have a test: the blocked group, the other one, and both. |
+| No test stated the time of a start beside a late clock. | It must equal that clock, and be unconfirmed. The former expected failure asked for [the impossible](bugs/start_follows_late_clock.md). |
+| The volume of reshares lost its test with [their budget](evaluator-hand-over.md). | The window bounds each reshare, and a stall repeats it only at doubling intervals. |
+| Two planted bugs of strict reads also disabled the wait for the slot of the arrival. | They do not. The script also runs with a coordinator whose clock trails before its region is isolated. Slowing it only afterwards detected one of the two. |
+| The availability seeds require no commit of a quorum whose best store trails a majority by 1 s. | That is possible only after a member has lost writes, so a seed now fails otherwise. |
+| Only the seeds with moves or lasting faults activated version 6. | Two thirds of the other seeds do. All fixed seeds passed, and each planted bug was still found. |

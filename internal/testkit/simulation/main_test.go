@@ -4,11 +4,19 @@ import (
 	"flag"
 	"runtime/debug"
 	"testing"
+
+	"github.com/forestamp/forestamp/internal/testkit/shortsuite"
 )
 
 // With the default target, garbage collection takes a fifth of the CPU time.
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(250)
+	// The scripts that measure latency or memory under load take four fifths of the time.
+	shortsuite.Exclude(
+		"Latency", "Contract", "Hot", "Memory", "Overload", "Capacity", "Burst", "Slow", "Stall", "Late[A-Z]", "Delay", "Coordinator", "Queue", "Bytes", "Random",
+		"CauseNoRefusal", "UnderFaults", "AcrossRestarts", "ServerThreads", "LogEarly", "TestWrongReportStops", "TestMonotonicStepOfOneNode",
+		"TestInactiveReplicas", "TestBareMajorityOutlasts",
+	)
 	m.Run()
 }
 

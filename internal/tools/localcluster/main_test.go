@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"strconv"
 	"testing"
+
+	"github.com/forestamp/forestamp/internal/testkit/shortsuite"
 )
 
 // These tests mostly wait for scrub rounds. Two at a time, the default on 2 cores, take nearly the timeout of go test.
@@ -14,5 +16,9 @@ func TestMain(m *testing.M) {
 	if err := flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0), minParallelCount))); err != nil {
 		panic(err)
 	}
+	shortsuite.Include(
+		"TestFiveRegionsCommitTransfersAcrossGroups", "TestClusterRecoversFromPowerLossOfAllNodes", "TestUnexpectedExitIsReportedWithItsLog",
+		"TestBadTargetChangesNothing", "TestThrottleAlternates",
+	)
 	m.Run()
 }

@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/testkit/simulation"
@@ -66,6 +67,19 @@ func TestFixedSeeds(t *testing.T) {
 		if count == 0 {
 			t.Errorf("no seed reaches the event %s", name)
 		}
+	}
+}
+
+// The other tests have these seeds too. This is the one that -short runs.
+func TestFirstSeedsOfEachRange(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	for firstSeed, count := range map[uint64]uint64{
+		1: 30, simulation.FirstDiscardSeed: 3, simulation.FirstAdministratorSeed: 3, simulation.FirstRangeSeed: 3, simulation.FirstMoveSeed: 2,
+		simulation.FirstTopologySeed: 1, simulation.FirstReplacementSeed: 6, simulation.FirstAvailabilitySeed: 2,
+	} {
+		simulation.RunRange(firstSeed, count, runtime.GOMAXPROCS(0), func(report simulation.Report) bool {
+			return assert.NoError(t, report.Err)
+		})
 	}
 }
 

@@ -1,0 +1,12 @@
+package archivetest
+
+import (
+	"testing"
+
+	"github.com/forestamp/forestamp/internal/testkit/shortsuite"
+)
+
+func TestMain(m *testing.M) {
+	shortsuite.Include("TestGapIsReportedAndEndsWithANewBase")
+	m.Run()
+}

@@ -1,0 +1,12 @@
+package statetest
+
+import (
+	"testing"
+
+	"github.com/forestamp/forestamp/internal/testkit/shortsuite"
+)
+
+func TestMain(m *testing.M) {
+	shortsuite.Include("TestMigrationWithFreezeKeepsEveryAcknowledgedWrite")
+	m.Run()
+}

@@ -1,0 +1,12 @@
+package storetest
+
+import (
+	"testing"
+
+	"github.com/forestamp/forestamp/internal/testkit/shortsuite"
+)
+
+func TestMain(m *testing.M) {
+	shortsuite.Include("TestUnmarkedStoreOfAnotherCluster")
+	m.Run()
+}
