@@ -1,6 +1,7 @@
 """The change feed of both clients against real servers."""
 
 import asyncio
+import socket
 import subprocess
 import sys
 import threading
@@ -52,6 +53,46 @@ class WatchTest(unittest.TestCase):
             next(client.watch("other" + transaction.token))
         with self.assertRaisesRegex(WatchError, "the limit is"):
             next(client.watch(key_patterns=["a" * 4096] * 16))
+
+    def test_close_ends_the_stream_of_a_suspended_watch(self) -> None:
+        open_stream_count = 0
+
+        async def read_stream(*_: object) -> Any:
+            nonlocal open_stream_count
+            open_stream_count += 1
+            try:
+                while True:
+                    yield WatchBatch([], "token", datetime.min), 0
+            finally:
+                open_stream_count -= 1
+
+        with socket.socket() as unused, mock.patch.object(_watch, "_read_stream", read_stream):
+            unused.bind(("127.0.0.1", 0))
+            with Client([f"127.0.0.1:{unused.getsockname()[1]}"]) as client, mock.patch.object(client._client._router, "list_watch_nodes", lambda: [mock.Mock(is_fallback=False)]):
+                batches = client.watch("token")
+                next(batches)
+                self.assertEqual(open_stream_count, 1)
+            self.assertEqual(open_stream_count, 0)
+            self.assertRaisesRegex(WatchError, "the client is closed", next, batches)
+
+    def test_every_node_is_tried_although_their_order_rotates(self) -> None:
+        nodes: list[Any] = [mock.Mock(address=address, is_fallback=False) for address in "ABC"]
+        addresses: list[str] = []
+
+        async def read_stream(request: object, source: Any, *_: object) -> Any:
+            addresses.append(source.address)
+            nodes.insert(0, nodes.pop())
+            if len(addresses) < 3:
+                raise ConnectionError("refused")
+            yield WatchBatch([], "token", datetime.min), 0
+
+        async def read_batch() -> None:
+            async with aclosing(_watch.stream_batches(_watch.create_watch_request("token", [], 0, 0), 0, lambda: nodes, str, None)) as batches:
+                await anext(batches)
+
+        with mock.patch.object(_watch, "_read_stream", read_stream), self.assertLogs("forestamp", "WARNING"):
+            asyncio.run(read_batch())
+        self.assertEqual(addresses, ["A", "B", "C"])
 
     def test_feed_returns_from_a_fallback(self) -> None:
         local, fallback = mock.Mock(address="L", is_fallback=False), mock.Mock(address="R", is_fallback=True)

@@ -42,6 +42,7 @@ class AsyncClient:
         self._options, self._router, self._retry_budget = options, Router(list(endpoints), options), Budget()
         self._large_call_router: Router | None = None
         self._is_closed = False
+        self._watches: set[AsyncGenerator[WatchBatch, None]] = set()
         self._router.start_tasks()
         register_client(self)
 
@@ -52,11 +53,14 @@ class AsyncClient:
         await self.close()
 
     async def close(self) -> None:
-        """End all unfinished transactions with an error, and close the connections."""
+        """End all unfinished transactions and watches with an error, and close the connections."""
         self._is_closed = True
         routers = [router for router in (self._router, self._large_call_router) if router]
         for router in routers:
             router.connection_waiters.wake_all()
+        for batches in list(self._watches):
+            if not batches.ag_running:  # A running one ends by itself.
+                await batches.aclose()
         await asyncio.gather(*(router.stop_tasks() for router in routers))
         grpc_users.discard(self)
 
@@ -167,8 +171,18 @@ class AsyncClient:
                 raise WatchError(f"the certificate is refused{self._router.describe_connections()}")
             return self._router.list_watch_nodes()
 
+        async def iterate_until_closed(batches: AsyncGenerator[WatchBatch, None]) -> AsyncGenerator[WatchBatch, None]:
+            self._watches.add(batches)
+            try:
+                async for batch in batches:
+                    yield batch
+                raise WatchError("the client is closed")
+            finally:
+                self._watches.discard(batches)
+                await batches.aclose()
+
         request = create_watch_request(after, key_patterns, split_index, split_count)
-        return stream_batches(request, time.monotonic(), list_nodes, self._router.describe_connections, self._options.credentials)
+        return iterate_until_closed(stream_batches(request, time.monotonic(), list_nodes, self._router.describe_connections, self._options.credentials))
 
     async def _run_call(self, call: Call) -> pb.CommitResponse | pb.Error:
         if (byte_count := call.request.ByteSize()) > _MAX_REQUEST_BYTES:

@@ -100,8 +100,9 @@ async def stream_batches(
     """Follow the feed on the nodes of list_nodes. Without a start in request, it begins before called_at, a time of time.monotonic."""
     failure_count, timeout, return_delay = 0, _MIN_SILENCE_TIMEOUT, _MIN_RETURN_DELAY
     connected_at, next_warning_at = time.monotonic(), 0.0
+    indexes: dict[str, int] = {}  # The order of list_nodes rotates, possibly in step with failure_count.
     while True:
-        cause, nodes = "", sorted(list_nodes(), key=lambda node: node.is_fallback)
+        cause, nodes = "", sorted(list_nodes(), key=lambda node: (node.is_fallback, indexes.setdefault(node.address, len(indexes))))
         if candidates := [node for node in nodes if node.is_usable()] or nodes:
             source, returns_at = candidates[failure_count % len(candidates)], time.monotonic() + return_delay
             try:
@@ -115,8 +116,9 @@ async def stream_batches(
                             failure_count, timeout = 0, _MIN_SILENCE_TIMEOUT
                             return_delay = return_delay if source.is_fallback else _MIN_RETURN_DELAY
                         request.after_token = batch.token
+                        list_nodes()  # It raises once the client is closed, which ends a stream that was being read then.
                         yield batch
-                        nodes = list_nodes()  # It raises once the client is closed.
+                        nodes = list_nodes()
                         if source.is_fallback and time.monotonic() >= returns_at and any(node.is_usable() and not node.is_fallback for node in nodes):
                             failure_count, return_delay = -1, min(2 * return_delay, _MAX_RETURN_DELAY)
                             break
