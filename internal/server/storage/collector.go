@@ -28,13 +28,21 @@ const (
 // each file's live rows, and copies those of its victims in key order. A file is retired only after a
 // whole pass has left no address in it, so no error in an estimate, and no crash, can lose a row.
 type collection struct {
-	engine            *engine
-	usages            map[uint64]*rows.Usage // By file number.
-	victims           []*rows.Usage          // Those that the disk may lack room for come last.
-	keyCount          atomic.Int64
-	refreshesIndex    bool
-	isRefreshRequired bool // By an erasure pass.
+	engine         *engine
+	purpose        collectionPurpose
+	usages         map[uint64]*rows.Usage // By file number.
+	victims        []*rows.Usage          // Those that the disk may lack room for come last.
+	keyCount       atomic.Int64
+	refreshesIndex bool
 }
+
+type collectionPurpose int
+
+const (
+	purposeSpace      collectionPurpose = iota
+	purposeRowErasure                   // It also copies pinned victims.
+	purposeKeyErasure                   // It refreshes the point index.
+)
 
 // runCollector starts a collection whenever one is due. The first counts the garbage of earlier processes.
 func (e *engine) runCollector(ctx context.Context) {
@@ -52,18 +60,18 @@ func (e *engine) runCollector(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		if len(victims) > 0 && len(c.victims) == 0 { // The disk has no room for any copy.
+		if len(victims) > 0 && len(c.victims) == 0 && victims[0].Number >= e.getVictimLimit() { // The disk has no room for any copy.
 			delay += 10 * time.Since(started)
 		}
 	}
 }
 
-// collectGarbage runs a collection. It may leave the last victims for lack of space. An error is fatal unless ctx has ended.
+// collectGarbage runs a collection. It may leave victims that are pinned, or for which the disk lacks room. An error is fatal unless ctx has ended.
 func (e *engine) collectGarbage(ctx context.Context, victims []*rows.File) (*collection, error) {
-	return e.runCollection(ctx, victims, false)
+	return e.runCollection(ctx, victims, purposeSpace)
 }
 
-func (e *engine) runCollection(ctx context.Context, victims []*rows.File, isRefreshRequired bool) (*collection, error) {
+func (e *engine) runCollection(ctx context.Context, victims []*rows.File, purpose collectionPurpose) (*collection, error) {
 	select {
 	case <-e.index.Built():
 	case <-ctx.Done():
@@ -73,7 +81,7 @@ func (e *engine) runCollection(ctx context.Context, victims []*rows.File, isRefr
 	if err := cmp.Or(ctx.Err(), e.disk.GetFailure()); err != nil { // No refresh may follow an unfinished one.
 		return nil, err
 	}
-	c := &collection{engine: e, usages: map[uint64]*rows.Usage{}, isRefreshRequired: isRefreshRequired}
+	c := &collection{engine: e, purpose: purpose, usages: map[uint64]*rows.Usage{}}
 	isFlushIdle := e.flushMutex.TryLock() // A flush that waits for space must not delay the collection.
 	for _, usage := range e.rows.ListUsage() {
 		c.usages[usage.File.Number], usage.MayAwaitIngestion = usage, !isFlushIdle && !usage.IsFinished
@@ -86,7 +94,7 @@ func (e *engine) runCollection(ctx context.Context, victims []*rows.File, isRefr
 			usage.IsVictim, c.victims = true, append(c.victims, usage)
 		}
 	}
-	if c.refreshesIndex = isRefreshRequired || e.isRefreshDue(1); c.refreshesIndex {
+	if c.refreshesIndex = purpose == purposeKeyErasure || e.isRefreshDue(1); c.refreshesIndex {
 		e.index.StartRefresh()
 	}
 	if err := c.scanAllKeys(ctx); err != nil {
@@ -118,6 +126,9 @@ func (c *collection) scanAllKeys(ctx context.Context) error {
 	}
 	laneCount := len(lanes)
 	for delay := time.Duration(0); len(lanes) > 0; {
+		if c.purpose == purposeSpace {
+			c.dropPinnedVictims()
+		}
 		sample := e.disk.MeasureSpace(e.directory)
 		remainingBytes := c.limitVictims(sample)
 		e.disk.Space.Reserve(space.Collection, remainingBytes+int64(len(c.victims))) // Victims that need no further copy count too.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -123,20 +122,4 @@ func TestLanesRaceWithFlushesAndRefreshes(t *testing.T) {
 	view := cutStore(t, store)
 	defer view.Close()
 	require.Equal(t, expected.getSortedRows(), readViewRows(t, view))
-}
-
-func TestCollectionThatIsBehindFreesAllGarbageAboveTheLimit(t *testing.T) {
-	const rowCount = 4000
-	store, random := openTestStorage(t, newCollectingOptions(vfs.NewMem())).Store, storagetest.NewRandom(1)
-	e := store.engine.Load()
-	waitUntil(e.hasCountedGarbage.Load)
-	e.collectionMutex.Lock()
-	defer e.collectionMutex.Unlock()
-	overwriteRows(t, store, random.Perm(rowCount))
-	overwriteRows(t, store, random.Perm(rowCount)[:rowCount/2])
-	victims := e.chooseVictims()
-	garbageBytes := rows.SumReclaimableBytes(slices.DeleteFunc(e.rows.ListUsage(), func(usage *rows.Usage) bool {
-		return !usage.IsFinished || slices.Contains(victims, usage.File)
-	}))
-	require.LessOrEqual(t, garbageBytes, e.rows.GetTotals().LiveBytes*(maxGarbagePercent+5)/100) // The parts of pages add up in small files.
 }

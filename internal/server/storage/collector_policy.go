@@ -54,11 +54,16 @@ func (e *engine) getGarbageLimits(liveBytes int64, space space.Sample) (maxBytes
 }
 
 // getLongPinLimit returns the number below which a view of longViewAge pins the row files.
-func (e *engine) getLongPinLimit() (numberLimit uint64) {
+func (e *engine) getLongPinLimit() uint64 { return e.getPinLimit(false) }
+
+// getVictimLimit returns the number below which a collection would only add copies to the files. A snapshot counts from its cut.
+func (e *engine) getVictimLimit() uint64 { return e.getPinLimit(true) }
+
+func (e *engine) getPinLimit(includesSnapshots bool) (numberLimit uint64) {
 	e.viewMutex.Lock()
 	defer e.viewMutex.Unlock()
 	for view := range e.views {
-		if time.Since(view.pinnedAt) >= longViewAge {
+		if includesSnapshots && view.isSnapshot.Load() || time.Since(view.pinnedAt) >= longViewAge {
 			numberLimit = max(numberLimit, view.pin.NumberLimit)
 		}
 	}
@@ -74,8 +79,9 @@ type pinnedGarbage struct {
 // chooseVictims returns the files with the highest share of garbage, in that order, if a collection is due.
 // It lists the files only if the totals permit that, less the garbage that the last listing has found pinned.
 func (e *engine) chooseVictims() (victims []*rows.File) {
-	totals, numberLimit := e.rows.GetTotals(), e.getLongPinLimit() // Collecting those files would only add their copies.
-	maxBytes, remainingBytes := e.getGarbageLimits(totals.LiveBytes, e.disk.MeasureSpace(e.directory))
+	totals, numberLimit := e.rows.GetTotals(), e.getVictimLimit()
+	sample := e.disk.MeasureSpace(e.directory)
+	maxBytes, collectedBytes := e.getGarbageLimits(totals.LiveBytes, sample)
 	garbageBytes := totals.FinishedGarbageBytes
 	if pinned := e.pinnedGarbage.Load(); pinned != nil && pinned.numberLimit <= numberLimit {
 		garbageBytes -= pinned.byteCount
@@ -93,13 +99,21 @@ func (e *engine) chooseVictims() (victims []*rows.File) {
 	slices.SortFunc(usages, func(a, b *rows.Usage) int {
 		return cmp.Compare(float64(b.GarbageBytes+1)/float64(b.TotalBytes+1), float64(a.GarbageBytes+1)/float64(a.TotalBytes+1))
 	})
-	remainingBytes = min(max(remainingBytes, garbageBytes-maxBytes), garbageBytes/2)
-	for ; len(usages) > 0; usages = usages[1:] {
-		usage := usages[0]
-		if remainingBytes <= 0 && usage.TotalBytes-usage.GarbageBytes > usage.TotalBytes/nearlyEmptyDivisor {
+	// A collection that is behind frees the whole excess, unless its copies and the writes during it would cause a shortage of space.
+	maxCopiedBytes := int64(math.MaxInt64)
+	if spareBytes := -sample.GetShortage(); spareBytes > 0 {
+		maxCopiedBytes = spareBytes / 3
+	}
+	for freedBytes, copiedBytes := int64(0), int64(0); len(usages) > 0; usages = usages[1:] {
+		usage, targetBytes := usages[0], collectedBytes
+		liveBytes := usage.TotalBytes - usage.GarbageBytes
+		if copiedBytes += liveBytes; copiedBytes <= maxCopiedBytes {
+			targetBytes = max(targetBytes, garbageBytes-maxBytes)
+		}
+		if freedBytes >= min(targetBytes, garbageBytes/2) && liveBytes > usage.TotalBytes/nearlyEmptyDivisor {
 			break
 		}
-		victims, remainingBytes = append(victims, usage.File), remainingBytes-usage.GarbageBytes
+		victims, freedBytes = append(victims, usage.File), freedBytes+usage.GarbageBytes
 	}
 	merged := e.selectMergedFiles(usages)
 	for _, usage := range merged[:min(len(merged), 2*maxSmallFileCount)] { // That bounds the added work, and exceeds what a collection leaves.
@@ -150,6 +164,15 @@ func (e *engine) isRefreshDue(factor int64) bool {
 	return e.index.StaleCount.Load() > factor*max(e.keyCount.Load()/10, factor*e.index.GetSlotCount()/24)
 }
 
+// dropPinnedVictims ends the copying of the victims that a view has pinned since the collection began.
+func (c *collection) dropPinnedVictims() {
+	numberLimit := c.engine.getVictimLimit()
+	c.victims = slices.DeleteFunc(c.victims, func(usage *rows.Usage) bool {
+		usage.IsVictim = usage.File.Number >= numberLimit
+		return !usage.IsVictim
+	})
+}
+
 // limitVictims drops victims until the rest of their copies fit the disk, and returns the size of that rest.
 func (c *collection) limitVictims(sample space.Sample) (remainingBytes int64) {
 	var indexBytes int64
@@ -186,7 +209,7 @@ func (c *collection) getRateBounds(space space.Sample, remainingBytes int64) pac
 		bytesPerSecond = max(bytesPerSecond, startupBytesPerSecond)
 	}
 	erasureRate := e.options.getErasureRate(e.rows.GetTotalBytes())
-	if c.isRefreshRequired { // Together they take as long as one pass.
+	if c.purpose == purposeKeyErasure { // Together they take as long as one pass.
 		erasureRate *= float64(e.index.GetErasureRefreshCount())
 	}
 	bounds := pacing.GetBounds(bytesPerSecond)

@@ -84,6 +84,7 @@ func TestCopiesOfRowsAreNoLargerThanTheOriginals(t *testing.T) {
 	rebuilt := openTestStorage(t, newTestOptions(vfs.NewMem()))
 	installSnapshot(t, storage.Store, rebuilt.Store)
 	require.LessOrEqual(t, rebuilt.GetMetrics().RowBytes, maxBytes)
+	reportProgress(t, rebuilt.Store, storage.Store, true) // The snapshot pins the files until then.
 	collectAllFiles(t, storage.Store)
 	require.Positive(t, storage.GetMetrics().CollectedBytes)
 	require.LessOrEqual(t, storage.GetMetrics().CollectedBytes, maxBytes)
@@ -204,4 +205,42 @@ func TestCollectionCountsNoRowOfARunningFlushAsGarbage(t *testing.T) {
 	overwriteRows(t, store, storagetest.NewRandom(1).Perm(1000))
 	require.Nil(t, collect.Load())
 	require.Greater(t, e.rows.GetTotals().LiveBytes, int64(1000*1000))
+}
+
+// chooseVictimsOfALateCollection returns the files of a store whose garbage is half of its 4 MB of rows, divided by chooseVictims.
+func chooseVictimsOfALateCollection(t *testing.T, diskUsage vfs.DiskUsage) (victims, others []*rows.Usage) {
+	const rowCount = 4000
+	fileSystem, random := vfs.NewMem(), storagetest.NewRandom(1)
+	store := openTestStorage(t, newCollectingOptions(fileSystem)).Store
+	e := store.engine.Load()
+	waitUntil(e.hasCountedGarbage.Load)
+	e.collectionMutex.Lock()
+	defer e.collectionMutex.Unlock()
+	overwriteRows(t, store, random.Perm(rowCount))
+	overwriteRows(t, store, random.Perm(rowCount)[:rowCount/2])
+	fileSystem.TestingSetDiskUsage(diskUsage)
+	files := e.chooseVictims()
+	for _, usage := range e.rows.ListUsage() {
+		if slices.Contains(files, usage.File) {
+			victims = append(victims, usage)
+		} else {
+			others = append(others, usage)
+		}
+	}
+	return victims, others
+}
+
+func TestLateCollectionFreesAllGarbageAboveTheLimit(t *testing.T) {
+	victims, others := chooseVictimsOfALateCollection(t, vfs.DiskUsage{TotalBytes: 512 << 20, AvailBytes: 256 << 20})
+	liveBytes, _ := rows.SumUsage(append(victims, others...))
+	require.LessOrEqual(t, rows.SumReclaimableBytes(others), liveBytes*(maxGarbagePercent+5)/100) // The parts of pages add up in small files.
+}
+
+func TestLateCollectionLeavesSpaceForTheWritesDuringIt(t *testing.T) {
+	const spareBytes = 384 << 10
+	shortageBytes := space.Sample{TotalBytes: 512 << 20}.GetShortage()
+	victims, _ := chooseVictimsOfALateCollection(t, vfs.DiskUsage{TotalBytes: 512 << 20, AvailBytes: uint64(shortageBytes + spareBytes)})
+	copiedBytes, freedBytes := rows.SumUsage(victims)
+	require.Positive(t, freedBytes)
+	require.Less(t, copiedBytes, int64(spareBytes/2))
 }

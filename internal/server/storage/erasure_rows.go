@@ -72,6 +72,6 @@ func (e *engine) collectPendingFiles(ctx context.Context, pending []*rows.Usage)
 	if len(victims) == 0 {
 		return nil, nil
 	}
-	_, err := e.collectGarbage(ctx, victims)
+	_, err := e.runCollection(ctx, victims, purposeRowErasure)
 	return slices.DeleteFunc(pending, func(usage *rows.Usage) bool { return e.rows.IsRetired(usage.File) }), err
 }

@@ -114,7 +114,7 @@ func (e *engine) eraseIndexedKeys(ctx context.Context) (c *collection, err error
 		return e.collectGarbage(ctx, nil)
 	}
 	for count := 0; count < e.index.GetErasureRefreshCount(); count++ {
-		if c, err = e.runCollection(ctx, nil, true); err != nil {
+		if c, err = e.runCollection(ctx, nil, purposeKeyErasure); err != nil {
 			return nil, err
 		}
 	}

@@ -54,7 +54,7 @@ func relocateAllRows(t testing.TB, store *Store) {
 	for _, usage := range e.rows.ListUsage() {
 		victims = append(victims, usage.File)
 	}
-	_, err = e.runCollection(t.Context(), victims, true)
+	_, err = e.runCollection(t.Context(), victims, purposeKeyErasure)
 	require.NoError(t, err)
 	require.NoError(t, e.rows.DeleteRetiredFiles())
 }
@@ -184,7 +184,7 @@ func TestCheckpointDuringWritesLosesNoKey(t *testing.T) {
 	require.ErrorIs(t, writeCheckpoint(func() {
 		if !isRefreshed {
 			isRefreshed = true
-			_, err := e.runCollection(t.Context(), nil, true)
+			_, err := e.runCollection(t.Context(), nil, purposeKeyErasure)
 			require.NoError(t, err)
 		}
 	}), indexlog.ErrImageVoided)

@@ -63,6 +63,9 @@ func (x exportedEngine) CutState(ctx context.Context, slot state.Slot) (_ snapsh
 	} else {
 		view, err = x.cutState(ctx, slot)
 	}
+	if err == nil {
+		view.isSnapshot.Store(true)
+	}
 	return exportedView{view}, err
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/server/storage/pacing"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 )
@@ -29,6 +30,23 @@ func TestSnapshotYieldsToACongestedDiskOnlyWhileTheFreeSpaceExceedsTheRows(t *te
 			require.InEpsilon(t, expectedSeconds, flow.ReserveBytes(1000*bytesPerSecond).Seconds(), 0.1, "%d MiB available", availableMiB)
 		}
 	}
+}
+
+func TestCollectionCopiesNoRowThatASnapshotPins(t *testing.T) {
+	const rowCount = 10_000 // Of 1,000 bytes, which take five steps.
+	fileSystem, signals := newPausingFS(vfs.NewMem(), "copyRows")
+	source := openTestStorage(t, newTestOptions(fileSystem))
+	waitUntil(source.Store.engine.Load().hasCountedGarbage.Load)
+	overwriteRows(t, source.Store, storagetest.NewRandom(1).Perm(rowCount))
+	var collector sync.WaitGroup
+	collector.Go(func() { collectAllFiles(t, source.Store) })
+	<-signals
+	_, err := SnapshotSource{UseStream: (&testSource{store: source.Store}).useStream}.RequestManifest(t.Context(), 0)
+	signals <- struct{}{}
+	collector.Wait()
+	require.NoError(t, err)
+	require.Less(t, source.GetMetrics().CollectedBytes, int64(2*maxStepBytes))
+	require.Len(t, readQueueKeys(t, source.Store, 2*rowCount), rowCount)
 }
 
 // The writes continue for as long as the source admits them, up to twice the size of its disk.

@@ -38,6 +38,8 @@ type View struct {
 	engine *engine
 	job    *flushJob // The view is readable once this job is done.
 	readAt atomic.Pointer[time.Time]
+	// isSnapshot is set once a peer may copy the view.
+	isSnapshot atomic.Bool
 
 	// Guarded by engine.viewMutex.
 	snapshot  *pebble.Snapshot
