@@ -10,7 +10,8 @@ func TestMain(m *testing.M) {
 	shortsuite.Exclude(
 		"CrashAtEveryWrite", "TestStoreMatchesModel/^(300|20000)$", "TestContradictedPeerIsCopied", "TestSpanChecksumsLocate",
 		"TestStoreIsDiscardedRepeatedly", "TestCopyOfFourTerabytes", "TestPersistedIndexSurvives", "TestLossOrDamageOfAnyFile",
-		"TestShortWritesInEveryKindOfFile",
+		"TestShortWritesInEveryKindOfFile", "TestSnapshotWaitsForLaterCut", "TestCheckpointDuringWrites", "TestSnapshotResumesFromAnotherSource",
+		"TestLateCutDoesNotReplace",
 	)
 	m.Run()
 }

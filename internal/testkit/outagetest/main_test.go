@@ -7,6 +7,6 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	shortsuite.Include("TestGroupWithoutQuorumIsRefusedInEveryRegion")
+	shortsuite.Include("TestNodeThatCannotSendIsNotReady")
 	m.Run()
 }
