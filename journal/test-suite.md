@@ -214,4 +214,4 @@ The nodes' own reports of stalls were not used, because a bug can cause those. O
 | The volume of reshares lost its test with [their budget](evaluator-hand-over.md). | The window bounds each reshare, and a stall repeats it only at doubling intervals. |
 | Two planted bugs of strict reads also disabled the wait for the slot of the arrival. | They do not. The script also runs with a coordinator whose clock trails before its region is isolated. Slowing it only afterwards detected one of the two. |
 | The availability seeds require no commit of a quorum whose best store trails a majority by 1 s. | That is possible only after a member has lost writes, so a seed now fails otherwise. |
-| Only the seeds with moves or lasting faults activated version 6. | Two thirds of the other seeds do. All fixed seeds passed, and each planted bug was still found. |
+| Only the seeds with moves or lasting faults activated version 6. | Two thirds of the other seeds do, and some with an administrator activate it under faults. The fixed seeds passed, as did 217 new ones at version 6 and 178 of the latter kind. Each planted bug was still found. |

@@ -21,6 +21,9 @@ func (c *cluster) prepareStateUpdate(row txn.Row) (*clusterstate.State, txn.Requ
 	c.requireNoError(err)
 	c.checkState(current)
 	next, content, err := clusterstate.PrepareUpdate(current, row.Version, func(changed *clusterstate.State) error {
+		if c.profile.FinalizesUpgrade && c.drawBool(0.5) {
+			changed.ActiveVersion = wire.MaxVersion
+		}
 		return clusterstate.AcquireLease(changed, fmt.Sprint(c.Uint64()), "administrator", c.now, time.Second)
 	})
 	c.requireNoError(err)
@@ -32,7 +35,9 @@ func (a *administrator) startStateUpdate() {
 		next, content := a.prepareStateUpdate(row)
 		a.writeRow(content, func(result *txn.Result) {
 			if result.IsCommitted() {
-				a.countEvent("state_update")
+				if a.countEvent("state_update"); a.profile.FinalizesUpgrade && next.ActiveVersion == wire.MaxVersion {
+					a.countEvent("finalized_upgrade")
+				}
 				a.checkState(next)
 			} else {
 				a.countEvent("state_conflict")

@@ -16,6 +16,8 @@ type profile struct {
 	RequestWindow time.Duration
 	// ActivatesMaxVersion makes wire.MaxVersion the active version before the first fault, as init does.
 	ActivatesMaxVersion bool
+	// FinalizesUpgrade lets an administrator's change of the state do so, under faults.
+	FinalizesUpgrade bool
 	// Settings are those of every process, except that each constant differs with
 	// probability NodeVariation.
 	Settings      nodeSettings

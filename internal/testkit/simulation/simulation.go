@@ -45,6 +45,7 @@ func Run(seed uint64, options Options) Report {
 	s.maxEventCount = maxSeedEventCount
 	seedProfile := drawSeedProfile(s, seed)
 	seedProfile.ActivatesMaxVersion = seed%minVersionSeedInterval != 0 || seed >= FirstAvailabilitySeed
+	seedProfile.FinalizesUpgrade = seed%(2*minVersionSeedInterval) == 0
 	c := newCluster(s, seedProfile, options)
 	c.logf("seed %d: %+v", seed, c.profile)
 	err := c.catchFailure(func() {

@@ -10,7 +10,7 @@ import (
 )
 
 func TestSeedsThatFreezeAndChangeTheClusterState(t *testing.T) {
-	requireEvents(t, simulation.FirstAdministratorSeed, "freeze_command", "frozen", "outdated_gate_write", "state_update", "state_conflict", "snapshot_installed", "attempts_refused")
+	requireEvents(t, simulation.FirstAdministratorSeed, "freeze_command", "frozen", "outdated_gate_write", "state_update", "state_conflict", "finalized_upgrade", "snapshot_installed", "attempts_refused")
 }
 
 // requireEvents runs a quarter as many seeds as TestFixedSeeds, which must pass and reach each of events.
