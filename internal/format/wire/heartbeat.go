@@ -23,7 +23,18 @@ type ClockSample struct {
 	// two monotonic clocks, of heartbeats from the receiver's boot PeerBoot.
 	PeerBoot   uint64
 	MinTransit time.Duration
+	// GroupsVerdict is what the other groups' nodes in the sender's region say. It needs Version6.
+	GroupsVerdict GroupsVerdict
 }
+
+// GroupsVerdict says whether the wall clocks of half of the groups contradict cluster time. A higher value prevails.
+type GroupsVerdict uint8
+
+const (
+	GroupsUnknown GroupsVerdict = iota // The groups that are not heard would decide it.
+	GroupsAgree
+	GroupsContradict
+)
 
 func (s *ClockSample) code(c *coder) {
 	codec.Fixed64(&c.Coder, &s.Boot)
@@ -197,7 +208,9 @@ func (m *Heartbeat) code(c *coder) {
 	c.codeGroups(&m.GroupsWithoutList)
 	codec.Uvarint(&c.Coder, &m.ClusterEpoch)
 	c.codeSlot(&m.StateSlot)
-	m.DeletionRate.code(c)
+	if m.DeletionRate.code(c); c.version >= Version6 {
+		codec.Uvarint(&c.Coder, &m.Clock.GroupsVerdict)
+	}
 }
 
 func (c *coder) codeGroups(groups *[]int) {

@@ -57,7 +57,7 @@ func New(layout topology.Layout, self topology.NodeID, boot uint64, monotonic, w
 	c := &Clock{
 		layout: layout, self: self, boot: boot, links: map[topology.NodeID]*link{},
 		now: monotonic, startedAt: monotonic, targetAt: monotonic - targetInterval, wall: wall,
-		base: newBaseClock(monotonic, floor), wallCheck: wallCheck{staleUntil: monotonic},
+		base: newBaseClock(monotonic, floor), wallCheck: wallCheck{staleUntil: monotonic, activeGroupCount: layout.CountActiveGroups()},
 	}
 	c.clusterOffset = c.base.offset
 	if isValidWall(wall) && c.base.isPlausibleStart(wall) {
@@ -199,7 +199,7 @@ func (c *Clock) RaiseFloor(decidedTime time.Duration) { c.base.floor = max(c.bas
 
 // NewSample returns the clock part of a heartbeat to peer.
 func (c *Clock) NewSample(peer topology.NodeID) wire.ClockSample {
-	sample, group := wire.ClockSample{Boot: c.boot, Monotonic: c.now}, c.layout.GetGroup(c.self)
+	sample, group := wire.ClockSample{Boot: c.boot, Monotonic: c.now, GroupsVerdict: c.wallCheck.regionVerdict}, c.layout.GetGroup(c.self)
 	isGroupPeer := c.layout.GetGroup(peer) == group
 	if isGroupPeer && isValidWall(c.wall) {
 		sample.Wall = c.wall
@@ -227,6 +227,14 @@ func (c *Clock) AddSample(peer topology.NodeID, sample wire.ClockSample, receive
 		c.links[peer] = l
 	}
 	l.addSample(sample, receivedAt)
+	l.isClockIgnored = false
+}
+
+// AddLinkSample is AddSample for a peer whose clocks do not count. It only measures the link.
+func (c *Clock) AddLinkSample(peer topology.NodeID, sample wire.ClockSample, receivedAt time.Duration) {
+	sample.Wall, sample.Base, sample.Reference = 0, 0, 0
+	c.AddSample(peer, sample, receivedAt)
+	c.links[peer].isClockIgnored = true
 }
 
 // GetRoundTrip returns the minimum round trip to peer, if it is known.

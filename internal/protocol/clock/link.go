@@ -16,8 +16,9 @@ const (
 
 // link holds the measurements of the path to and from one peer.
 type link struct {
-	last       wire.ClockSample // The peer's latest sample.
-	receivedAt time.Duration
+	last           wire.ClockSample // The peer's latest sample.
+	receivedAt     time.Duration
+	isClockIgnored bool // last has no readings.
 	// minTransit holds the minimum of receive minus send time in the current and
 	// the previous window.
 	minTransit  [2]time.Duration

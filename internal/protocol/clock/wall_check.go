@@ -1,6 +1,11 @@
 package clock
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+)
 
 // MaxWallDistance is the distance from cluster time up to which a wall clock confirms it.
 const MaxWallDistance = maxSlewError
@@ -12,6 +17,9 @@ type wallCheck struct {
 	hasBounds, hasMajority bool
 	// isDisputedByGroups is set if the wall clocks of half of the groups contradict cluster time.
 	isDisputedByGroups bool
+	// regionVerdict is the part of that which this node hears in its region, of activeGroupCount groups.
+	regionVerdict    wire.GroupsVerdict
+	activeGroupCount int
 	// isConfirmed is the last verdict of the own group, and confirmedLead is cluster time minus the own wall clock at that time.
 	isConfirmed   bool
 	confirmedLead time.Duration
@@ -24,16 +32,34 @@ func (c *Clock) measureWalls(group *groupOffsets) {
 	w := &c.wallCheck
 	w.low, w.high, w.hasBounds = group.walls.getMedianBounds(group.majority)
 	w.hasMajority = group.replicaCount >= group.majority
-	groupCount, contradictingCount := 1, 0
+	heardCount, contradictingCount, peerVerdict := 1, 0, wire.GroupsUnknown
 	for peer, l := range c.links {
-		if c.layout.GetGroup(peer) != c.layout.GetGroup(c.self) && c.now-l.receivedAt < sampleTimeout { // Its delay is that within a region.
-			if groupCount++; l.last.Wall != 0 && (l.last.Wall-l.receivedAt-c.targetOffset).Abs() > MaxWallDistance {
+		switch {
+		case c.now-l.receivedAt >= sampleTimeout || l.isClockIgnored:
+		case c.layout.GetGroup(peer) == c.layout.GetGroup(c.self):
+			peerVerdict = max(peerVerdict, l.last.GroupsVerdict)
+		default: // Its delay is that within a region.
+			if heardCount++; l.last.Wall != 0 && (l.last.Wall-l.receivedAt-c.targetOffset).Abs() > MaxWallDistance {
 				contradictingCount++
 			}
 		}
 	}
-	w.isDisputedByGroups = 2*contradictingCount >= groupCount
+	switch groupCount := max(w.activeGroupCount, heardCount); {
+	case 2*contradictingCount >= heardCount:
+		w.regionVerdict = wire.GroupsContradict
+	case 2*(contradictingCount+groupCount-heardCount) < groupCount:
+		w.regionVerdict = wire.GroupsAgree
+	default:
+		w.regionVerdict = wire.GroupsUnknown
+	}
+	// A missing node is no agreement. The other regions then speak for its group, and without them the last verdict holds.
+	if verdict := cmp.Or(w.regionVerdict, peerVerdict); verdict != wire.GroupsUnknown {
+		w.isDisputedByGroups = verdict == wire.GroupsContradict
+	}
 }
+
+// SetActiveGroupCount follows a change of the groups.
+func (c *Clock) SetActiveGroupCount(count int) { c.wallCheck.activeGroupCount = count }
 
 // checkWalls follows a change of cluster time. Without a majority, the last confirmation holds while the own wall clock keeps its distance.
 func (c *Clock) checkWalls() {

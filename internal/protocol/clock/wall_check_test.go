@@ -108,3 +108,21 @@ func TestTimeOfASlowOscillatorInABareMajorityIsNotConfirmed(t *testing.T) {
 	n.requireNoWrongConfirmation(t, 40*time.Second)
 	require.Less(t, n.listErrors()[0], -maxConfirmedError)
 }
+
+func TestMissingGroupsDoNotConfirmTheWrongClocksOfGroup0(t *testing.T) {
+	n, _ := startNetwork(t)
+	n.stepWalls(-10*time.Minute, 0, 1, 2)
+	n.restartAllHosts(time.Hour)
+	n.runFor(settlingTime)
+	require.Less(t, n.listErrors()[0], -9*time.Minute)
+	n.requireNoWrongConfirmation(t, time.Second)
+
+	n.hosts[5].silent, n.hosts[10].silent = true, true
+	n.requireNoWrongConfirmation(t, settlingTime)
+	n.restartHost(0)
+	n.requireNoWrongConfirmation(t, settlingTime)
+	for _, h := range n.hosts[5:] {
+		h.silent = true
+	}
+	n.requireNoWrongConfirmation(t, settlingTime)
+}

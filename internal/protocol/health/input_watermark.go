@@ -15,6 +15,8 @@ const (
 	watermarkWindow        = 100 * time.Millisecond
 	minWatermarkFrameCount = 200
 	minInputGap            = 10 * time.Millisecond
+	// After maxInputGap the peers are gone, and ordering must not wait for them at every slot.
+	maxInputGap = time.Second
 	// stallProneHold is how long after such a gap the machine is expected to stall again.
 	stallProneHold = 5 * time.Second
 )
@@ -70,7 +72,7 @@ func (m *Monitor) IsStallProne() bool {
 // postWatermark passes a new watermark to ordering.
 func (m *Monitor) postWatermark() {
 	w, watermark := &m.watermark, protocol.InputWatermark(0)
-	if w.isBusy {
+	if w.isBusy = w.isBusy && m.context.Now-w.dueAt < maxInputGap; w.isBusy {
 		watermark = protocol.InputWatermark(w.dueAt)
 	}
 	if watermark != w.posted {

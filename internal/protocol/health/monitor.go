@@ -141,6 +141,7 @@ func (m *Monitor) AdvanceClock(monotonic, wall time.Duration) {
 		m.updatedAt, m.groupSentAt, m.resumedAt = monotonic, monotonic, monotonic
 	}
 	m.context.Now = max(m.context.Now, monotonic)
+	m.clock.SetActiveGroupCount(m.context.Layout.CountActiveGroups())
 	m.clock.Advance(m.context.Now, wall)
 	m.context.ClusterTime = m.clock.GetClusterTime()
 }
@@ -209,13 +210,12 @@ func (m *Monitor) HandleHeartbeat(from topology.NodeID, heartbeat *wire.Heartbea
 		m.updatedAt = min(m.updatedAt, c.Now-m.getActiveInterval()) // Each millisecond until the next view would add to the latency.
 	}
 	peer.heartbeat = heartbeat
-	sample := heartbeat.Clock
-	// The link is measured, but the clocks do not count. An unsynchronized clock needs them: without a majority of
-	// wall clocks it would start at the last decided slot.
+	// An unsynchronized clock needs those of inactive peers too: without a majority of wall clocks it would start at the last decided slot.
 	if heartbeat.Stage != wire.Active && c.View.Stage == wire.Active && c.View.Synchronized {
-		sample.Wall, sample.Base, sample.Reference = 0, 0, 0
+		m.clock.AddLinkSample(from, heartbeat.Clock, receivedAt)
+	} else {
+		m.clock.AddSample(from, heartbeat.Clock, receivedAt)
 	}
-	m.clock.AddSample(from, sample, receivedAt)
 	m.clock.RaiseFloor(heartbeat.Progress.Delivered.GetEndTime())
 	if choice := heartbeat.Evaluator; c.Layout.GetRegion(from) == c.Region && choice.Group < c.Layout.GroupCount &&
 		(choice.Epoch > m.evaluator.Epoch || choice.Epoch == m.evaluator.Epoch && choice.Group > m.evaluator.Group) {

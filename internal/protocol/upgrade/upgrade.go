@@ -159,6 +159,13 @@ func (n *Node) ListEarlierPeers(version int) (peers []topology.NodeID) {
 // ForgetPeer removes a peer of ListEarlierPeers that is no longer a member, and has stopped.
 func (n *Node) ForgetPeer(peer topology.NodeID) { n.lastPeerVersions[peer] = 0 }
 
+// EarlierPeersError lists the peers that prevent a promise.
+type EarlierPeersError []topology.NodeID
+
+func (e EarlierPeersError) Error() string {
+	return fmt.Sprintf("%d of its peers ran an earlier release when it last reached them", len(e))
+}
+
 // Promise binds the node to the releases that support attempt.Version. A member's own promise does not bind an
 // empty disk that replaces it, so the node also requires that it has no connection to an earlier release.
 func (n *Node) Promise(attempt Attempt) error {
@@ -166,7 +173,7 @@ func (n *Node) Promise(attempt Attempt) error {
 		return fmt.Errorf("its release supports only %v", n.Supported)
 	}
 	if peers := n.ListEarlierPeers(attempt.Version); len(peers) > 0 {
-		return fmt.Errorf("the nodes with the IDs %v ran an earlier release when it last reached them", peers)
+		return EarlierPeersError(peers)
 	}
 	if promise := &n.Record.Promise; attempt.Version > n.Record.Active {
 		n.rolledBackPeers = nil

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -177,10 +178,27 @@ func (t *Tracker) answerRequest(request memberRequest) memberReply {
 			return node.Promise(upgrade.Attempt{Version: request.PromisedVersion, Epoch: request.Epoch})
 		})
 	}
+	if peers, ok := errors.AsType[upgrade.EarlierPeersError](refusal); ok {
+		refusal = fmt.Errorf("%w: %s", refusal, t.describePeers(peers))
+	}
 	if err := errors.Join(refusal, t.writeRecord()); err != nil {
 		return memberReply{Refusal: err.Error()}
 	}
 	return memberReply{MaxVersion: t.GetVersions().Supported.Max}
+}
+
+// describePeers uses no names, because the cluster file may lack those of a removed group.
+func (t *Tracker) describePeers(peers []topology.NodeID) string {
+	var descriptions []string
+	for _, peer := range peers {
+		group := t.Layout.GetGroup(peer)
+		description := fmt.Sprintf("the node of group %d in %s", group, t.GetCluster().Regions[t.Layout.GetRegion(peer)])
+		if t.GetLayout().WithGroupCount(group + 1).IsGroupRemoved(group) {
+			description += ", which is removed but still runs, so upgrade or stop it"
+		}
+		descriptions = append(descriptions, description)
+	}
+	return strings.Join(descriptions, "; ")
 }
 
 // probeEarlierPeers repeats the handshakes with the peers that may have been upgraded since their last one.

@@ -159,7 +159,7 @@ func TestOnlyARemovedNodeOfTheEarlierReleaseMayBeUnreachable(t *testing.T) {
 	require.NoError(t, tracker.CheckVersions(tracker.Layout.GetNode(0, 1), upgrade.Versions{Supported: earlierRelease}))
 	tracker.SetLayout(tracker.Layout.WithChanges(1, []topology.GroupPhase{topology.Active, topology.Active}, nil))
 	_, err := tracker.FinalizeUpgrade()
-	require.ErrorContains(t, err, "ran an earlier release")
+	require.ErrorContains(t, err, "ran an earlier release when it last reached them: the node of group 1 in ")
 	tracker.SetLayout(tracker.Layout.WithChanges(1, []topology.GroupPhase{topology.Active, topology.Removed}, nil))
 	response, err := tracker.FinalizeUpgrade()
 	require.NoError(t, err)

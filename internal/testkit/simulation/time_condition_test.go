@@ -117,3 +117,32 @@ func TestCallThatHasWaitedForTheEndOfASuspensionDecidesNothingByTime(t *testing.
 		s.setWallErrors(0, s.hosts...)
 	})
 }
+
+func TestMissingNodesOfTheGroupThatContradictsClusterTimeDoNotConfirmIt(t *testing.T) {
+	t.Parallel()
+	scriptProfile := newScriptProfile(3, 2)
+	scriptProfile.ActivatesMaxVersion = true
+	runScript(t, scriptProfile, func(s *script) {
+		h, neighbor := s.getHost(0, 0), s.getHost(0, 1)
+		requireRefusal := func() {
+			err := s.waitForReply(s.sendCall(h, &call{request: s.newTimedRequest(txn.Add, startTime+time.Hour, nil, h)})).Err
+			require.NotNil(t, err, "the condition on time is decided at %v", s.now)
+			require.Contains(t, err.Message, "wall clocks")
+		}
+		s.runFor(4 * time.Second)
+		s.setWallErrors(10*time.Minute, s.getHost(0, 1), s.getHost(1, 1), s.getHost(2, 1))
+		s.runFor(time.Second)
+		requireRefusal()
+		s.crashHost(neighbor, 0)
+		s.runFor(6 * time.Second)
+		requireRefusal()
+		s.crashHost(h, 0)
+		s.restartHost(h)
+		s.runFor(6 * time.Second)
+		requireRefusal()
+
+		s.setWallErrors(0, s.hosts...)
+		s.runFor(2 * time.Second)
+		s.commitOnce(h, s.newTimedRequest(txn.Add, startTime+time.Hour, nil, h))
+	})
+}
