@@ -22,7 +22,7 @@
 //   - Ownership. A group refuses an attempt that gives it another role in a shard than its row does for that slot. The coordinator's map is
 //     only a hint: after a refusal it stamps the call again, and counts wrong_owners. The source commits nothing without its mirror, so the
 //     shard changes owner when the destination stops being one.
-//   - Pace. The transfers from or to a group start at 40 MiB/s, counting 1 KiB more for each key. They reach at most 64,000 keys per second,
+//   - Pace. In each phase, the transfers from or to a group start at 10 MiB/s, counting 1 KiB more for each key. They reach at most 64,000 keys per second,
 //     or 16,000 while a replica of either group is not healthy. They slow down while they, or the slots of either group, wait for over
 //     25 ms, or while two replicas of one are slow.
 //

@@ -11,8 +11,10 @@ import (
 
 // The cost of a transfer is its size, plus keyCostBytes for each key. The rates are in cost per second.
 const (
-	keyCostBytes                  = 1024
-	minRate, initialRate, maxRate = 10 << 20, 40 << 20, 512 << 20
+	keyCostBytes = 1024
+	// A flow learns of a delay only after a round trip, so initialRate must suit a group that has little CPU time to spare.
+	// minRate must let the queue of such a group drain.
+	minRate, initialRate, maxRate = 5 << 20, 10 << 20, 512 << 20
 	// minSafeRate keeps delays that the flow has not caused from holding it near minRate.
 	minSafeRate = 24 << 20
 	// maxKeysPerSecond bounds the CPU time that the transfers take in a group. Delays show a lack of that only when calls are late already.
@@ -57,6 +59,13 @@ func (m *Mover) listFlows(source, destination int) (flows []*flow) {
 		flows = append(flows, m.flows[group])
 	}
 	return flows
+}
+
+// restartFlows makes the rates grow from initialRate again. The cost of one phase's transfers says little about the next's.
+func (m *Mover) restartFlows() {
+	for _, f := range m.flows {
+		f.rate = initialRate
+	}
 }
 
 // hasRoom reports whether a transfer may start in all of flows.
@@ -131,7 +140,7 @@ func (f *flow) adjustRate(now, delay time.Duration, load groupLoad) {
 		f.rate, f.safeRate = max(min(f.rate, f.boundRate)*3/4, minRate), max(f.safeRate, minSafeRate)
 	case !f.wasLimited || 10*f.delayedCount > f.finishedCount:
 	case f.rate < f.safeRate && 4*f.busyCount <= f.finishedCount:
-		f.rate = min(f.rate*3/2, f.safeRate)
+		f.rate = min(f.rate*4/3, f.safeRate)
 	case f.rate < f.safeRate:
 		f.rate = min(f.rate*8/7, f.safeRate)
 	default:

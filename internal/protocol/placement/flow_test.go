@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/cluster"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -34,7 +35,7 @@ func countCopiedKeys(m *Mover, rowBytes int, duration time.Duration) (keyCount i
 
 func TestFlowsBoundTheKeysPerSecondOfOneSource(t *testing.T) {
 	m := newIdleMover()
-	countCopiedKeys(m, 100, time.Second)
+	countCopiedKeys(m, 100, 3*time.Second)
 	require.InEpsilon(t, maxKeysPerSecond, countCopiedKeys(m, 100, time.Second), 0.03)
 	m.view.Health[0] = wire.Silent
 	require.InEpsilon(t, degradedKeysPerSecond, countCopiedKeys(m, 100, time.Second), 0.03)
@@ -43,14 +44,21 @@ func TestFlowsBoundTheKeysPerSecondOfOneSource(t *testing.T) {
 func TestFlowStaysBelowTheRateThatOverloadedItsGroup(t *testing.T) {
 	const rowBytes = 2000
 	m := newIdleMover()
-	countCopiedKeys(m, rowBytes, 2*time.Second)
+	countCopiedKeys(m, rowBytes, 4*time.Second)
 	idleCount := countCopiedKeys(m, rowBytes, time.Second)
 	require.Greater(t, idleCount*rowBytes, 100_000_000)
 	m.view.Groups[0].QueueDelay = 2 * maxDelay
 	require.Less(t, countCopiedKeys(m, rowBytes, time.Second)*rowBytes, minRate)
 	m.view.Groups[0].QueueDelay = 0
-	countCopiedKeys(m, rowBytes, time.Second)
+	countCopiedKeys(m, rowBytes, 1600*time.Millisecond)
 	recoveredCount := countCopiedKeys(m, rowBytes, time.Second)
 	require.Greater(t, recoveredCount, idleCount/2)
 	require.Less(t, recoveredCount, idleCount*3/4)
+}
+
+func TestEachPhaseStartsAtTheInitialRate(t *testing.T) {
+	m := newIdleMover()
+	countCopiedKeys(m, 100, 3*time.Second)
+	m.setState(&cluster.State{ShardMap: &shardMap{Revision: 1}}, 1)
+	require.Less(t, countCopiedKeys(m, 100, adjustInterval)*keyCostBytes, initialRate/3)
 }

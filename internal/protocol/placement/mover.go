@@ -188,6 +188,7 @@ func (m *Mover) readState() {
 func (m *Mover) setState(current *cluster.State, version uint64) {
 	if m.state, m.version = current, version; m.phase == nil || m.phase.state.ShardMap.Revision != current.ShardMap.Revision {
 		m.phase = newPhase(m, current)
+		m.restartFlows()
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/protocol/placement"
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -47,10 +46,6 @@ func TestCopyToANewGroupOnSlowCoresKeepsLatency(t *testing.T) {
 		require.True(t, s.runUntil(progressTimeout, func() bool { return mover.machine.Progress.CopiedBytes > 0 }))
 		s.requireWithin(maxRatio, s.summarizeTrades(clients, 0, s.now-400*millisecond).loadSummary)
 		require.True(t, s.runUntil(progressTimeout, func() bool { return mover.isEnded }))
-		var violation error
-		if summary := s.summarizeTrades(clients, 0, s.now); summary.MaxRatio > maxRatio {
-			violation = fmt.Errorf("a trade took %.2f round trips", summary.MaxRatio)
-		}
-		knownbug.ExpectFailure(t, "copy_overloads_destination", violation)
+		s.requireWithin(maxRatio, s.summarizeTrades(clients, 0, s.now).loadSummary)
 	})
 }
