@@ -67,6 +67,10 @@ func (p *planner) applyTarget(state *cluster.State) (*adminv1.TopologyPlan, erro
 		return nil, err
 	}
 	change := state.TopologyChange
+	// A target that only moves nodes does not resume a canceled change: its groups lack those replicas.
+	if !isRepeated && len(p.plan.ReaddressedNodes) > 0 && len(change.GetAddedGroups())+len(change.GetRemovedGroups()) == 0 {
+		state.TopologyChange, change = previous, previous
+	}
 	if !isRepeated && change == previous {
 		return p.plan, nil
 	}

@@ -180,3 +180,16 @@ func TestOnlyTheFullDiskOfADestinationIsAnObstacle(t *testing.T) {
 		require.Equal(t, expected, plan.Obstacles)
 	}
 }
+
+func TestTargetThatOnlyMovesNodesResumesNoCanceledChange(t *testing.T) {
+	moved := newFile(12, 0, 1)
+	moved.Nodes[1].PeerAddress = "moved:1"
+	for file, isResumed := range map[*config.Cluster]bool{moved: false, newFile(12, 0, 1): true} {
+		p, state := newTestPlanner(t, file, 0)
+		p.status.Members[1].Status, state.ShardMap.MovedShards = nil, map[uint32]uint32{1: 0, 3: 0}
+		plan, err := p.applyTarget(state)
+		require.NoError(t, err)
+		require.Empty(t, plan.Obstacles)
+		require.Equal(t, isResumed, cluster.IsChangeUnfinished(state))
+	}
+}
