@@ -13,9 +13,9 @@ import (
 	"github.com/forestamp/forestamp/internal/state"
 )
 
-// BenchmarkMerge times the part of an archiver's stream that runs on one core of a node: it joins and encodes the trades of 12 groups.
+// BenchmarkMerge times the part of an archiver's stream that runs on one core of a node: it joins and encodes the trades of 22 groups.
 func BenchmarkMerge(b *testing.B) {
-	const groupCount, slotCount, tradesPerSlot = 12, 25, 360
+	const groupCount, slotCount, tradesPerSlot = 22, 25, 360
 	random, pages := rand.New(rand.NewPCG(1, 0)), make([]feed.Page, groupCount)
 	for slot := range state.Slot(slotCount) {
 		for group := range pages {

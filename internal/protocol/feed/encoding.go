@@ -11,6 +11,9 @@ func (r *Request) Code(c *codec.Coder) {
 	codec.Uvarint(c, &r.After)
 	codec.Uvarint(c, &r.MaxBytes)
 	codec.Uvarint(c, &r.MaxSlotBytes)
+	if c.IsDecoding() && len(c.Data) > 0 || r.IsStreaming {
+		codec.Bool(c, &r.IsStreaming)
+	}
 }
 
 // Code decodes p, or encodes it with records of version.

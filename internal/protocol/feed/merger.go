@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -30,7 +29,9 @@ type Merger struct {
 	selection Selection
 	after     txn.Position
 	groups    []groupCursor
-	parts     []part // Scratch.
+	// Scratch. runEnds holds the end in parts of each run that is in the serial order.
+	parts, mergedParts []part
+	runEnds            []int
 }
 
 type groupCursor struct {
@@ -41,8 +42,13 @@ type groupCursor struct {
 // part is one group's share of an attempt.
 type part struct {
 	slot  state.Slot
+	id    wire.AttemptID // That of RecordEntry, whose memory the merge of runs then need not load.
 	group int
 	*wire.RecordEntry
+}
+
+func (p *part) isBefore(other *part) bool {
+	return p.slot < other.slot || p.slot == other.slot && p.id < other.id
 }
 
 // NewMerger returns the Merger of the selected transactions whose positions follow after.
@@ -78,18 +84,21 @@ func (m *Merger) AddPage(page *Page) (transactions []Transaction, _ error) {
 	if through == after {
 		return nil, nil
 	}
-	m.collectParts(through)
+	writeCount := m.collectParts(through)
+	m.mergeRuns()
 	defer clear(m.parts)
+	defer clear(m.mergedParts)
+	transactions, rows := slices.Grow(transactions, min(len(m.parts), writeCount)/2), make([]txn.Row, writeCount)
 	for parts, count := m.parts, 0; len(parts) > 0; parts = parts[count:] {
 		count = 1
-		for count < len(parts) && parts[count].slot == parts[0].slot && parts[count].ID == parts[0].ID {
+		for count < len(parts) && parts[count].slot == parts[0].slot && parts[count].id == parts[0].id {
 			count++
 		}
-		transaction, err := m.joinParts(parts[:count])
+		transaction, err := m.joinParts(parts[:count], rows)
 		if err != nil {
 			return nil, fmt.Errorf("attempt at position %v: %w", transaction.Position, err)
 		}
-		if len(transaction.Changes) > 0 || m.selection.IncludesIDsAhead && transaction.IsRequestIDAhead() {
+		if rows = rows[len(transaction.Changes):]; len(transaction.Changes) > 0 || m.selection.IncludesIDsAhead && transaction.IsRequestIDAhead() {
 			transactions = append(transactions, transaction)
 		}
 	}
@@ -97,18 +106,40 @@ func (m *Merger) AddPage(page *Page) (transactions []Transaction, _ error) {
 	return transactions, nil
 }
 
-// collectParts moves the entries of the slots up to through to m.parts, in the serial order.
-func (m *Merger) collectParts(through state.Slot) {
-	m.parts = m.parts[:0]
+// collectParts moves the entries of the slots up to through to m.parts, in one run for each group, and counts their writes.
+func (m *Merger) collectParts(through state.Slot) (writeCount int) {
+	m.parts, m.runEnds = m.parts[:0], m.runEnds[:0]
 	for group := range m.groups {
 		cursor := &m.groups[group]
 		for ; len(cursor.slots) > 0 && cursor.slots[0].Slot <= through; cursor.slots = cursor.slots[1:] {
 			for i := range cursor.slots[0].Entries {
-				m.parts = append(m.parts, part{cursor.slots[0].Slot, group, &cursor.slots[0].Entries[i]})
+				entry := &cursor.slots[0].Entries[i]
+				m.parts, writeCount = append(m.parts, part{cursor.slots[0].Slot, entry.ID, group, entry}), writeCount+len(entry.Writes)
 			}
 		}
+		m.runEnds = append(m.runEnds, len(m.parts))
 	}
-	slices.SortFunc(m.parts, func(a, b part) int { return cmp.Or(cmp.Compare(a.slot, b.slot), cmp.Compare(a.ID, b.ID)) })
+	return writeCount
+}
+
+// mergeRuns puts m.parts into the serial order, by merging pairs of runs until one remains.
+func (m *Merger) mergeRuns() {
+	for len(m.runEnds) > 1 {
+		merged, mergedEnds := m.mergedParts[:0], m.runEnds[:0]
+		for ends := range slices.Chunk(m.runEnds, 2) {
+			left, right := m.parts[len(merged):ends[0]], m.parts[ends[0]:ends[len(ends)-1]]
+			for len(left) > 0 && len(right) > 0 {
+				if right[0].isBefore(&left[0]) {
+					merged, right = append(merged, right[0]), right[1:]
+				} else {
+					merged, left = append(merged, left[0]), left[1:]
+				}
+			}
+			merged = append(append(merged, left...), right...)
+			mergedEnds = append(mergedEnds, len(merged))
+		}
+		m.parts, m.mergedParts, m.runEnds = merged, m.parts, mergedEnds
+	}
 }
 
 // isGroupRead is false if group owns no shard in the current slots, being joining or removed. Nodes of
@@ -117,9 +148,9 @@ func (m *Merger) isGroupRead(group int) bool {
 	return group < len(m.groups) && m.groups[group].through != finalSlot
 }
 
-// joinParts returns the transaction of one attempt, without Changes unless it is selected.
+// joinParts returns the transaction of one attempt, without Changes unless it is selected. Those are a prefix of rows.
 // A failed condition, a duplicate and an excluded attempt have no writes in any group.
-func (m *Merger) joinParts(parts []part) (Transaction, error) {
+func (m *Merger) joinParts(parts []part, rows []txn.Row) (Transaction, error) {
 	joined := Transaction{Position: txn.NewPosition(uint64(parts[0].slot), uint64(parts[0].ID))}
 	writeCount := 0
 	for index, part := range parts {
@@ -155,7 +186,7 @@ func (m *Merger) joinParts(parts []part) (Transaction, error) {
 	if len(parts) < len(participants)-unreadCount || len(parts) > len(participants) || !hasHome {
 		return joined, fmt.Errorf("it has writes in %d entries, expected one of each of the groups %v and a result in the first", len(parts), participants)
 	}
-	changes := make([]txn.Row, 0, writeCount)
+	changes := rows[:0]
 	for _, part := range parts {
 		for i := range part.Writes {
 			if write := &part.Writes[i]; !topology.IsSystemKey(write.Key) {
@@ -165,7 +196,7 @@ func (m *Merger) joinParts(parts []part) (Transaction, error) {
 	}
 	if m.selection.matchTransaction(homePartition, changes) {
 		slices.SortFunc(changes, func(a, b txn.Row) int { return strings.Compare(a.Key, b.Key) })
-		joined.Changes = changes
+		joined.Changes = slices.Clip(changes)
 	}
 	return joined, nil
 }

@@ -38,6 +38,15 @@ type Request struct {
 	MaxBytes int
 	// MaxSlotBytes, unless it is 0, ends the Page before a slot whose records are larger.
 	MaxSlotBytes int
+	// IsStreaming makes a replica send the following pages without further requests, so that a distant reader gets
+	// more than one in a round trip. It needs wire.Version6.
+	IsStreaming bool
+}
+
+// GetContinuation returns the request that the replica answers by itself after page, which answers r.
+func (r Request) GetContinuation(page *Page) (_ Request, hasContinuation bool) {
+	r.After = page.Through
+	return r, r.IsStreaming && page.IsFull && !page.IsNextSlotLarge
 }
 
 // Page answers a Request. Its entries are equal on all replicas that have resolved their slots.

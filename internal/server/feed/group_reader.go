@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/feed"
 	"github.com/forestamp/forestamp/internal/server/host"
 	"github.com/forestamp/forestamp/internal/state"
@@ -51,6 +52,8 @@ type GroupReader struct {
 	group   int
 	region  int
 	stream  net.Conn // To the replica in region, or nil.
+	// continuation, if set, is the request that the replica is already answering on stream.
+	continuation *feed.Request
 
 	switchedAt, leftAt time.Time // When it chose region, and when it last left its own.
 	nextReadAt         time.Time
@@ -67,7 +70,7 @@ func (s *Service) NewGroupReader(group int) *GroupReader {
 func (r *GroupReader) Close() {
 	if r.stream != nil {
 		_ = r.stream.Close() // Nothing is unsent.
-		r.stream = nil
+		r.stream, r.continuation = nil, nil
 	}
 }
 
@@ -133,6 +136,11 @@ func (r *GroupReader) readPage(ctx context.Context, request feed.Request, timeou
 	if replica == h.Self {
 		return r.service.readLocalPage(ctx, request)
 	}
+	// Within the region a request costs less than the socket buffers that a slow consumer would fill.
+	request.IsStreaming = request.IsStreaming && r.region != r.service.getRegion() && r.service.backend.GetActiveVersion() >= wire.Version6
+	if r.continuation != nil && *r.continuation != request {
+		r.Close()
+	}
 	if r.stream == nil {
 		if r.stream, err = h.Transport.OpenStream(ctx, replica); err != nil {
 			return nil, err
@@ -141,9 +149,17 @@ func (r *GroupReader) readPage(ctx context.Context, request feed.Request, timeou
 			return nil, err
 		}
 	}
-	return exchangeMessages(ctx, &observedStream{Conn: r.stream, onRead: func(totalBytes int) {
+	page, err := exchangeMessages(ctx, &observedStream{Conn: r.stream, onRead: func(totalBytes int) {
 		if timer.Reset(timeout); totalBytes > maxEmptyPageBytes && r.transferCount != nil {
 			r.transferCount.Add(1)
 		}
-	}}, request)
+	}}, request, r.continuation != nil)
+	if err != nil {
+		return nil, err
+	}
+	r.continuation = nil
+	if next, hasContinuation := request.GetContinuation(page); hasContinuation {
+		r.continuation = &next
+	}
+	return page, nil
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/forestamp/forestamp/internal/server/host"
 )
 
-// A host.ChangeStream alternates requests and pages. A replica that cannot answer closes the stream.
+// A host.ChangeStream alternates requests and pages, but see feed.Request.IsStreaming. A replica that cannot answer closes the stream.
 const maxRequestBytes = 1 << 20
 
 // ServeStream answers the requests of another node's GroupReader, until that leaves.
@@ -23,12 +23,15 @@ func (s *Service) ServeStream(stream net.Conn) error {
 		} else if err != nil {
 			return err
 		}
-		page, err := s.readLocalPage(s.host.Context, request)
-		if err == nil {
-			err = host.WriteMessage(stream, func(c *codec.Coder) { page.Code(c, s.backend.GetActiveVersion()) })
-		}
-		if err != nil {
-			return nil //nolint:nilerr // The reader asks another replica, and the store reports its own failures.
+		for isDue := true; isDue; {
+			page, err := s.readLocalPage(s.host.Context, request)
+			if err == nil {
+				request, isDue = request.GetContinuation(page)
+				err = host.WriteMessage(stream, func(c *codec.Coder) { page.Code(c, s.backend.GetActiveVersion()) })
+			}
+			if err != nil {
+				return nil //nolint:nilerr // The reader asks another replica, and the store reports its own failures.
+			}
 		}
 	}
 }
@@ -59,11 +62,13 @@ func (s *Service) readLocalPage(ctx context.Context, request feed.Request) (*fee
 	}
 }
 
-// exchangeMessages closes stream if ctx ends first.
-func exchangeMessages(ctx context.Context, stream net.Conn, request feed.Request) (*feed.Page, error) {
+// exchangeMessages sends request unless that isContinuation. It closes stream if ctx ends first.
+func exchangeMessages(ctx context.Context, stream net.Conn, request feed.Request, isContinuation bool) (*feed.Page, error) {
 	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
-	if err := host.WriteMessage(stream, request.Code); err != nil {
-		return nil, err
+	if !isContinuation {
+		if err := host.WriteMessage(stream, request.Code); err != nil {
+			return nil, err
+		}
 	}
 	page := new(feed.Page)
 	return page, host.ReadMessage(stream, math.MaxInt32, func(c *codec.Coder) { page.Code(c, 0) })

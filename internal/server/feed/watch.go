@@ -192,7 +192,7 @@ func relayPages(ctx context.Context, readChanges func(context.Context, feed.Requ
 			return false
 		}
 	}
-	for request.MaxSlotBytes = maxSlotBytes; ; {
+	for request.MaxSlotBytes, request.IsStreaming = maxSlotBytes, true; ; {
 		page, err := readChanges(ctx, request)
 		if err == nil && page.IsNextSlotLarge {
 			// The merger takes the empty page when every group has reached its slot.

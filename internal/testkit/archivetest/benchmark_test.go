@@ -22,11 +22,11 @@ import (
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
-// BenchmarkCatchUp lets an archiver read a backlog of trades from 12 groups. It reports the rate,
+// BenchmarkCatchUp lets an archiver read a backlog of trades from 22 groups. It reports the rate,
 // and the CPU time per trade of the archiver, of the node that merges, and of the others. Run it with -benchtime 1x.
 func BenchmarkCatchUp(b *testing.B) {
-	const tradeCount = 400_000
-	c := localclustertest.Start(b, localcluster.Options{RegionCount: 1, GroupCount: 12})
+	const tradeCount = 1_000_000
+	c := localclustertest.Start(b, localcluster.Options{RegionCount: 1, GroupCount: 22})
 	reporter, err := admin.Dial(c.GetEndpoints(0)[0], nil)
 	require.NoError(b, err)
 	defer reporter.Close()
@@ -50,7 +50,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		runArchiver(locations[len(locations)-1], time.Now())
 	}
 	last := commitTrades(b, c.GetEndpoints(0), tradeCount)
-	commitTrades(b, c.GetEndpoints(0), tradeCount*2/5) // These fill the last file, and count as overhead.
+	commitTrades(b, c.GetEndpoints(0), 160_000) // These fill the last file, and count as overhead.
 	listCPUTimes := func() (times [3]time.Duration) {
 		var usage syscall.Rusage
 		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))

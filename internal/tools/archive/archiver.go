@@ -27,8 +27,9 @@ const (
 	// A segment ends with the first slot after segmentInterval or maxSegmentBytes, before compression.
 	segmentInterval = 2 * time.Second
 	maxSegmentBytes = 32 << 20
-	// While maxQueuedSegmentCount wait for the storage, the archiver reads nothing, and the cluster's records hold the backlog.
-	maxQueuedSegmentCount = 8
+	// The archiver uploads up to maxUploadCount segments at once. While maxQueuedSegmentCount more wait
+	// for the storage, it reads nothing, and the cluster's records hold the backlog.
+	maxUploadCount, maxQueuedSegmentCount = 4, 5
 	// A node sends a heartbeat every 100 ms. The timeout doubles with each round over the nodes without progress.
 	minSilenceTimeout, maxSilenceTimeout = 3 * time.Second, time.Minute
 	// returnInterval is how long the archiver reads in another region before it tries its own again.
@@ -52,7 +53,8 @@ type Options struct {
 }
 
 // Archiver copies the changes of a cluster to an archive, and takes and prunes its bases. One goroutine receives, one for
-// each segment compresses it, one writes the segments in order, so that a kill leaves no hole, one takes the bases, and one prunes.
+// each segment compresses it, one starts their uploads, one publishes them in order, so that a kill leaves no hole,
+// one takes the bases, and one prunes.
 type Archiver struct {
 	*Archive
 	Options
@@ -74,6 +76,12 @@ type Archiver struct {
 type queuedSegment struct {
 	segment
 	file chan []byte // Receives the contents once they are compressed.
+}
+
+type stagedSegment struct {
+	slotRange
+	*objectstore.StagedFile
+	byteCount int
 }
 
 // CheckAccess returns an error if the node that has reported the status of cluster refuses the changes to its certificate.
@@ -244,28 +252,42 @@ func (a *Archiver) closeSegment() {
 	}
 }
 
+// stageSegments passes the queue to staged, and then closes that.
+func (a *Archiver) stageSegments(ctx context.Context, staged chan<- stagedSegment) {
+	defer close(staged)
+	for next := range a.queue {
+		file := <-next.file
+		staged <- stagedSegment{next.slotRange, objectstore.StageFile(ctx, a.getSegmentPath(next.segment), file), len(file)}
+	}
+}
+
 // writeSegments empties the queue. After the end of ctx, the first failure or flushTimeout makes it discard the rest.
 func (a *Archiver) writeSegments(ctx context.Context) {
 	writeContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(flushTimeout, cancel) })()
+	staged := make(chan stagedSegment, maxUploadCount-2) // Its sender and its receiver hold one each.
+	go a.stageSegments(writeContext, staged)
 	var previous state.Slot
-	for next := range a.queue {
-		file := <-next.file
+	for next := range staged {
 		for delay := retryDelay; ; delay = min(2*delay, segmentInterval) {
-			err := objectstore.WriteFile(writeContext, a.getSegmentPath(next.segment), file)
+			err := next.Publish(writeContext)
 			if err == nil {
 				break
 			}
 			a.Logger.Error("cannot write the changes", "error", err)
 			if !host.SleepContext(ctx, delay) {
-				for range a.queue {
+				cancel()
+				next.Close(ctx)
+				for later := range staged {
+					later.Close(ctx)
 				}
 				return
 			}
 		}
+		next.Close(ctx)
 		a.metrics.archivedSlot.Store(int64(next.through))
-		a.metrics.writtenBytes.Add(int64(len(file)))
+		a.metrics.writtenBytes.Add(int64(next.byteCount))
 		if next.after != previous {
 			a.Logger.Info("archiving the changes", "after", formatSlot(next.after))
 			select {

@@ -53,14 +53,23 @@ func writeObject(ctx context.Context, path string, data []byte) error {
 	if len(data) <= smallPartBytes {
 		return putObject(ctx, path, data)
 	}
-	upload, err := startUpload(ctx, path)
+	upload, err := startParts(ctx, path, data)
 	if err != nil {
 		return err
+	}
+	return upload.finish(ctx, nil)
+}
+
+// startParts returns once the last part of data is being sent.
+func startParts(ctx context.Context, path string, data []byte) (*multipartUpload, error) {
+	upload, err := startUpload(ctx, path)
+	if err != nil {
+		return nil, err
 	}
 	for part := range slices.Chunk(data, smallPartBytes) {
 		upload.startPart(part, func(bool) {})
 	}
-	return upload.finish(ctx, nil)
+	return upload, nil
 }
 
 // multipartUpload stores an object in parts. The library's own allocates all its buffers for each object, and for Google's
