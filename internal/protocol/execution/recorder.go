@@ -1,6 +1,8 @@
 package execution
 
 import (
+	"slices"
+
 	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
@@ -23,6 +25,32 @@ type encodedRecord struct {
 }
 
 func (r *recorder) releaseValues() { r.entry = wire.RecordEntry{} }
+
+// reserveRecords returns data with room for the records of those slots whose tasks are large on average. A buffer
+// that grew entry by entry would leave four times its size as garbage, all within one step.
+func (r *recorder) reserveRecords(data []byte, slots []*slotState) []byte {
+	const minAverageTaskBytes, itemBytes = 8 << 10, 64
+	byteCount := 0
+	for _, s := range slots {
+		if s.resolvedSize < minAverageTaskBytes*len(s.tasks) {
+			continue
+		}
+		for _, t := range s.tasks {
+			if t.program.ReadOnly || t.isExcluded {
+				continue
+			}
+			if byteCount += itemBytes; len(t.reports) > 1 {
+				byteCount += len(t.reports[t.program.Participant])
+			}
+			for i := range t.keys {
+				if key := &t.keys[i]; key.written {
+					byteCount += itemBytes + len(key.key) + len(key.own.Value)
+				}
+			}
+		}
+	}
+	return slices.Grow(data, byteCount)
+}
 
 // appendRecord appends the record of the tasks of s to data, and passes each to visit. The record omits reads:
 // a group that pulls one later gets "excluded", which has the same effect on its state, and

@@ -2,6 +2,7 @@ package execution_test
 
 import (
 	"runtime"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,4 +42,20 @@ func TestUnsentBytesScaleWithTheBudget(t *testing.T) {
 	require.Empty(t, r.runFor(settlingTime).listResults())
 	r.postInput(protocol.SendBacklog{})
 	require.Len(t, r.runFor(settlingTime).listResults(), 1)
+}
+
+func TestRecordOfMediumValuesDoesNotGrowEntryByEntry(t *testing.T) {
+	const putCount, valueBytes = 200, 40_000
+	r := newReplica(t, protocoltest.NewLayout(1, 1), 0)
+	requests := make([][]txn.Operation, putCount)
+	for i := range requests {
+		requests[i] = []txn.Operation{{Kind: txn.Put, Key: strconv.Itoa(i), Value: make([]byte, valueBytes)}}
+	}
+	r.deliverSlot(false, requests...)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	results := r.runFor(settlingTime).listResults()
+	runtime.ReadMemStats(&after)
+	require.Len(t, results, putCount)
+	require.Less(t, float64(after.TotalAlloc-before.TotalAlloc)/(putCount*valueBytes), 4.0, "copies of each value")
 }

@@ -137,6 +137,7 @@ func (w *writer) collectTasks(slots []*slotState) {
 	partCount := max(min(phases.countParts(len(next.tasks)-earlierCount), len(slots)), 1)
 	phases.runRanges(partCount, len(slots), func(index, start, end int) {
 		p := &phases.parts[index]
+		next.recordData[index] = p.recorder.reserveRecords(next.recordData[index], slots[start:end])
 		for _, s := range slots[start:end] {
 			next.recordData[index] = p.recorder.appendRecord(next.recordData[index], s, func(t *task) {
 				if t.batchNumber = next.number; t.isLarge {
