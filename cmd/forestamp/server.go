@@ -32,7 +32,7 @@ the addresses of its peers from the cluster file.`,
 				return fmt.Errorf("--log-level is %q, expected debug, info, warn or error", levelName)
 			}
 			// Libraries and the final error message must not wait for standard error either.
-			command.SetErr(server.NewLogWriter(command.ErrOrStderr()))
+			command.SetErr(server.NewLogWriter(server.ReopenStandardError(command.ErrOrStderr())))
 			options.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
 			slog.SetDefault(options.Logger)
 			grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(options.Logger.Handler(), slog.LevelError).Writer()))

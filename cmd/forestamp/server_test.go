@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"runtime"
 	"strconv"
 	"syscall"
 	"testing"
@@ -164,6 +165,19 @@ func TestServerRunsWithFullLogPipe(t *testing.T) {
 	p.initCluster()
 	requireBinaryOutput(t, 0, "is drained", "drain", "--endpoint", p.node.ClientAddress, p.node.Name)
 	p.requireCleanStop()
+}
+
+// The runtime handles SIGABRT like a panic: it prints the stacks and exits.
+func TestCrashingServerExitsWithFullLogPipe(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs /proc")
+	}
+	pipe := openFullPipe(t)
+	require.NoError(t, syscall.SetNonblock(int(pipe.Fd()), false)) // As that of a shell.
+	p := startServerProcess(t, 1024, pipe)
+	waitUntilServersAnswer(t, p.Cluster.Cluster)
+	require.NoError(t, p.command.Process.Signal(syscall.SIGABRT))
+	require.EqualError(t, p.waitForExit(), "exit status 2")
 }
 
 func TestFailedServerExitsWithFullLogPipe(t *testing.T) {
