@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/api"
@@ -48,17 +49,19 @@ func (l *listeners) startServices(s *Server) error {
 	options = append(options, admin.GetRecipientOptions(func() admin.Recipient {
 		return admin.Recipient{ClusterID: s.identity.GetClusterID(), Node: s.Name, Group: s.Layout.GetGroup(s.Self)}
 	})...)
+	transportCredentials := insecure.NewCredentials()
 	if s.Credentials != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(s.Credentials.GetServerConfig())))
+		transportCredentials = credentials.NewTLS(s.Credentials.GetServerConfig())
 		// TLS has its own buffer, and keeps gRPC from releasing this one while a connection is idle.
 		options = append(options, grpc.ReadBufferSize(2<<10))
 		options = append(options, admin.GetAuthorizationOptions()...)
 	}
+	options = append(options, grpc.Creds(listener.GateCredentials(transportCredentials, s.memoryGuard)))
 	memory := budget.NewTable(s.GetCluster().MemoryBudgetMiB)
 	apiOptions := api.Options{MemoryBytes: memory.APIBytes, MaxHandlerCount: memory.HandlerCount}
 	apiOptions.CloseConnection, apiOptions.CloseStalledConnections = s.clients.CloseConnectionFrom, s.clients.CloseStalledConnections
 	apiOptions.ObserveLatency, apiOptions.Loads = s.Metrics.ObserveClientLatency, &s.monitor.ClientLoads
-	apiOptions.Watch = s.feed.Watch
+	apiOptions.Watch, apiOptions.IsHeapShort = s.feed.Watch, s.memoryGuard.IsHeapShort
 	l.service = api.NewService(clientBackend{s}, apiOptions)
 	l.grpcServer = grpc.NewServer(options...)
 	adminService := admin.NewService(adminBackend{s.identity, s.driver, s.scrubber, s.monitor, s.versions, &s.isLeaseReleaseDue})

@@ -5,8 +5,6 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
-
-	"github.com/forestamp/forestamp/internal/server/budget"
 )
 
 // RunProcess runs a Server as the only work of this process: it also configures
@@ -20,7 +18,7 @@ func RunProcess(ctx context.Context, options Options) error {
 	if s == nil {
 		return err
 	}
-	budget.ConfigureGC(s.Host)
+	s.memoryGuard.ConfigureGC(s.Host, s.clients)
 	go s.driver.ThrottleSysmon()
 	if options.OnOpen != nil {
 		options.OnOpen(s)

@@ -82,6 +82,7 @@ type Server struct {
 
 	descriptors    budget.Descriptors // Guarded by topologyMutex once the server runs.
 	clients        *listener.Limiter
+	memoryGuard    *budget.Guard
 	listeners      *listeners
 	isStartBlocked atomic.Bool // By a full disk.
 
@@ -110,7 +111,7 @@ func Open(options Options) (_ *Server, err error) {
 	if s.descriptors, err = s.splitDescriptors(cluster); err != nil {
 		return nil, err
 	}
-	s.clients = listener.NewLimiter(s.descriptors.ClientCount)
+	s.clients, s.memoryGuard = listener.NewLimiter(s.descriptors.ClientCount), budget.NewGuard()
 	s.monitor = monitoring.New(s.Host, monitoring.Sources{Replica: s.driver, Identity: s.identity, Scrubber: s.scrubber, Versions: s.versions, Clients: s.clients})
 	s.resharding = resharding.NewService(s.Host, reshardingBackend{s.identity, s.driver, s.monitor, s.mover})
 	if cluster.TLSDirectory != "" {
@@ -209,6 +210,7 @@ func (s *Server) openTransport(cluster *config.Cluster) error {
 		HandleFrame: s.driver.HandleFrame, HandleStream: s.handleStream, HandleDuplicateProcess: s.logDuplicateProcess,
 		GetIdentity: s.identity.GetEncodedIdentity, CheckIdentity: s.identity.CheckPeerIdentity,
 		GetVersions: s.versions.GetVersions, CheckVersions: s.versions.CheckVersions,
+		QueueBytes:        budget.NewTable(cluster.MemoryBudgetMiB).SendQueueBytes,
 		MaxHandshakeCount: s.descriptors.HandshakeCount, Redundancy: transport.Redundancy{MaxConnectionCount: s.descriptors.RotationCount},
 	}
 	for _, n := range cluster.Nodes {

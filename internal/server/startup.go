@@ -44,7 +44,7 @@ func startHTTPServer(s *Server) (*listeners, error) {
 		return nil, fmt.Errorf("http_address: %w", err)
 	}
 	listener.LogBoundAddresses(s.Logger, socket, s.getListenAddresses().HTTP, "--listen-http")
-	if s.Credentials != nil {
+	if socket = listener.GateListener(socket, s.memoryGuard); s.Credentials != nil {
 		socket = tls.NewListener(socket, s.Credentials.GetHTTPServerConfig())
 	}
 	mux := http.NewServeMux()

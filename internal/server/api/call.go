@@ -16,6 +16,8 @@ const (
 	// defaultTimeout and maxTimeout bound how long one call can hold the node's resources.
 	defaultTimeout = 10 * time.Second
 	maxTimeout     = time.Minute
+	// The roles and the store make about ten copies of a large call. While the heap lacks room for those, it is charged this many times.
+	shortageChargeFactor = 4
 )
 
 var (
@@ -134,8 +136,11 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 	}
 	budget, receivedAt := c.getMemoryBudget(), time.Now().Add(-source.waitTime)
 	pool := c.callPools.getCallPool(len(encoded), byteCount, encoded[0].mayWrite)
+	if pool == c.callPools.largeCalls && c.service.isHeapShort != nil && c.service.isHeapShort() {
+		byteCount *= shortageChargeFactor
+	}
 	reserved, ok := pool.tryReserve(byteCount)
-	if !ok && !source.isRefused && (pool != c.callPools.reads || !c.stream.hasRecentWrite()) {
+	if !ok && !source.isRefused && (encoded[0].mayWrite || c.isBulk || !c.stream.hasRecentWrite()) {
 		stopKeepalives := c.stream.startKeepalives()
 		reserved, ok = budget.reserveInput(c.ctx, pool, byteCount, bufferedBytes, receivedAt.Add(getMinTimeout(encoded)))
 		stopKeepalives()

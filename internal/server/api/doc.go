@@ -10,11 +10,11 @@
 //
 // When the memory for clients is used up, a request waits, and flow control holds back its sender. The wait counts toward timeoutMs. Large
 // messages and results have separate parts, so they never take the memory of small transactions. Messages up to 256 KiB, calls up to 8 KiB
-// (about 40 operations) and results below 64 KiB have parts that larger ones cannot occupy. One gRPC connection takes at most 3/4 of the
+// (about 40 operations) and results below 64 KiB have parts that larger ones cannot occupy. One gRPC or HTTP/2 connection takes at most 3/4 of the
 // part for calls and half of those for results, so a paused client leaves room for others. Reads take at most 3/4 of the part
-// for calls, and those of one connection half.
+// for calls, and those of one connection half. Together with large calls they leave small writes an eighth, also within a connection.
 //
-//   - Small reads fill their part, on a stream that has had a write within 5 s: They are OVERLOADED at once, since later writes would wait behind them.
+//   - Reads fill their part, on a stream that has had a write within 5 s: They are OVERLOADED at once, since later writes would wait behind them.
 //   - The waiting requests exhaust their own part (some 140 large ones with the default budget): Further calls are OVERLOADED.
 //   - A large message (over 128 KiB; 16 KiB in HTTP) waits: Its timeoutMs is still unread, so its calls are OVERLOADED after 1 s. Later
 //     messages of its stream wait behind it, so use a second stream for large calls.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -51,6 +53,27 @@ func (s *Service) NewHTTPHandler() http.Handler {
 	return mux
 }
 
+// httpShares holds the shares of one HTTP connection, and is also their key in its context.
+type httpShares struct {
+	once  sync.Once
+	pools *callPools
+}
+
+// NewHTTPConnectionContext returns the context that the server of NewHTTPHandler must give each connection.
+func NewHTTPConnectionContext(ctx context.Context) context.Context {
+	return context.WithValue(ctx, (*httpShares)(nil), new(httpShares))
+}
+
+// getHTTPPools returns the shares of the connection of r, unless that has only one request at a time.
+func (s *Service) getHTTPPools(r *http.Request) *callPools {
+	shares, ok := r.Context().Value((*httpShares)(nil)).(*httpShares)
+	if !ok || r.ProtoMajor < 2 {
+		return &s.memory.callPools
+	}
+	shares.once.Do(func() { shares.pools = s.memory.newConnectionShares() })
+	return shares.pools
+}
+
 // NewRefusalHandler returns a handler of the JSON API that answers every request with refusal.
 func NewRefusalHandler(refusal *txn.Error) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
@@ -87,7 +110,7 @@ func (s *Service) serveCommit(w http.ResponseWriter, r *http.Request) {
 		writeFailure(w, apicodec.NewErrorMessage(refusal, txn.RequestID{}))
 		return
 	}
-	finished, failure := (&caller{service: s, ctx: r.Context(), role: role, counters: s.loads.GetCounters(r.TLS), callPools: &s.memory.callPools}).runCall(request)
+	finished, failure := (&caller{service: s, ctx: r.Context(), role: role, counters: s.loads.GetCounters(r.TLS), callPools: s.getHTTPPools(r)}).runCall(request)
 	if failure != nil {
 		writeFailure(w, failure)
 		return

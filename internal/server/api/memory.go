@@ -45,8 +45,9 @@ type memoryBudget struct {
 
 // callPools holds the pools whose memory a call keeps until its client reads the reply.
 type callPools struct {
-	largeCalls   *memoryPool // The part of calls for those above maxSmallCallBytes.
-	reads        *memoryPool // The part of calls for the smaller ones that only read, so that writes find memory however slow reads are.
+	largeCalls   *memoryPool // The part of lowPriority for calls above maxSmallCallBytes.
+	reads        *memoryPool // The part of lowPriority for the smaller ones that only read.
+	lowPriority  *memoryPool // The part of calls for those two, so that small writes find memory however slow the others are.
 	calls        *memoryPool // Messages without a pool of their own, and decoded calls until their replies are sent.
 	results      *memoryPool // Results beyond inlineResultBytes, until they are sent.
 	smallResults *memoryPool // Those up to maxSmallResultBytes, which use results only while this pool is full.
@@ -56,11 +57,21 @@ type callPools struct {
 func (p *callPools) newConnectionShares() *callPools {
 	newShare := func(pool *memoryPool) *memoryPool { return pool.newChildPool(pool.capacity / 2) }
 	calls := p.calls.newChildPool(p.calls.capacity * 3 / 4)
-	// Large calls and reads count toward that share too, through pools with the same semaphore.
+	lowPriority := calls.newLowPriorityPool()
+	// Large calls and reads count toward both of those, through pools with the same semaphores.
 	newPart := func(parent *memoryPool, capacity int) *memoryPool {
-		return (&memoryPool{semaphore: calls.semaphore, capacity: calls.capacity, parent: parent}).newChildPool(capacity)
+		return lowPriority.newAliasPool(calls.newAliasPool(parent)).newChildPool(capacity)
 	}
-	return &callPools{newPart(p.largeCalls, p.largeCalls.capacity/2), newPart(p.reads, p.calls.capacity/2), calls, newShare(p.results), newShare(p.smallResults)}
+	return &callPools{
+		newPart(p.largeCalls, p.largeCalls.capacity/2), newPart(p.reads, p.calls.capacity/2), lowPriority, calls, newShare(p.results), newShare(p.smallResults),
+	}
+}
+
+func (p *memoryPool) newLowPriorityPool() *memoryPool { return p.newChildPool(p.capacity * 7 / 8) }
+
+// newAliasPool returns a pool that charges the semaphore of p, and then parent.
+func (p *memoryPool) newAliasPool(parent *memoryPool) *memoryPool {
+	return &memoryPool{semaphore: p.semaphore, capacity: p.capacity, parent: parent}
 }
 
 // getCallPool returns the pool for callCount calls with a total of byteCount bytes.
@@ -81,8 +92,8 @@ func newMemoryBudget(byteCount int) memoryBudget {
 		smallUploads: &uploadPool{capacity: byteCount * 5 / 16, owners: map[*uploadOwner]struct{}{}}, streamUploads: newMemoryPool(byteCount / 16),
 	}
 	b.callPools = callPools{calls: newMemoryPool(byteCount * 5 / 16), results: newMemoryPool(byteCount / 4), smallResults: newMemoryPool(byteCount / 32)}
-	b.slowUploads.parent, b.largeCalls = b.waiting, b.calls.newChildPool(b.calls.capacity*3/4)
-	b.reads = b.calls.newChildPool(b.calls.capacity * 3 / 4)
+	b.slowUploads.parent, b.lowPriority = b.waiting, b.calls.newLowPriorityPool()
+	b.largeCalls, b.reads = b.lowPriority.newChildPool(b.calls.capacity*3/4), b.lowPriority.newChildPool(b.calls.capacity*3/4)
 	return b
 }
 
@@ -92,7 +103,7 @@ func (b *memoryBudget) newBulkBudget(byteCount int) memoryBudget {
 	bulk := *b
 	bulk.largeMessages, bulk.calls = newMemoryPool(byteCount*3/8), newMemoryPool(byteCount/8)
 	bulk.mediumMessages, bulk.largeCalls, bulk.slowUploads, bulk.maxMessageWait = bulk.largeMessages, bulk.calls, nil, math.MaxInt64/2
-	bulk.reads = bulk.calls
+	bulk.reads, bulk.lowPriority = bulk.calls, bulk.calls
 	return bulk
 }
 
@@ -109,7 +120,7 @@ func (s *Service) TakeMemoryShortage() (byteCount int) {
 
 // hasBlockedCall reports whether a call waits for one of the pools itself, and not for a connection's share of it.
 func (p *callPools) hasBlockedCall() bool {
-	return p.calls.isBlocking() || p.largeCalls.isBlocking() || p.reads.isBlocking() || p.results.isBlocking() || p.smallResults.isBlocking()
+	return p.calls.isBlocking() || p.lowPriority.isBlocking() || p.largeCalls.isBlocking() || p.reads.isBlocking() || p.results.isBlocking() || p.smallResults.isBlocking()
 }
 
 // hasBlockedReservation adds to hasBlockedCall the pools of messages, which their calls also keep until the reply is sent.

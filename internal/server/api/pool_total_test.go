@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"reflect"
 	"testing"
 
@@ -43,4 +44,38 @@ func TestReadsOrLargeCallsOfManyConnectionsLeaveMemoryForSmallWrites(t *testing.
 		}
 		require.Equal(t, budget.calls.capacity/4, reserveAll(budget.newConnectionShares().getCallPool(1, smallBytes, true), smallBytes), name)
 	}
+}
+
+func TestReadsAndLargeCallsTogetherLeaveMemoryForSmallWrites(t *testing.T) {
+	const smallBytes, largeBytes = 1 << 10, 16 << 10
+	for _, connectionCount := range []int{1, 8} {
+		budget := newMemoryBudget(32 << 20)
+		var shares *callPools
+		for range connectionCount {
+			shares = budget.newConnectionShares()
+			for _, byteCount := range []int{largeBytes, smallBytes} {
+				for ok := true; ok; {
+					_, ok = shares.getCallPool(1, byteCount, false).tryReserve(byteCount)
+				}
+			}
+		}
+		_, ok := shares.calls.tryReserve(shares.calls.capacity / 8)
+		require.True(t, ok, "with %d connections", connectionCount)
+	}
+}
+
+func TestRequestsOfAnHTTP2ConnectionShareItsPartOfThePools(t *testing.T) {
+	service := NewService(nil, Options{MemoryBytes: 60 << 20})
+	defer service.Close()
+	newRequest := func() *http.Request {
+		return (&http.Request{ProtoMajor: 2}).WithContext(NewHTTPConnectionContext(t.Context()))
+	}
+	reserveHalf := func(request *http.Request) bool {
+		_, ok := service.getHTTPPools(request).tryReserveResult(service.memory.results.capacity / 2)
+		return ok
+	}
+	request := newRequest()
+	require.True(t, reserveHalf(request))
+	require.False(t, reserveHalf(request))
+	require.True(t, reserveHalf(newRequest()))
 }

@@ -56,13 +56,14 @@ type Service struct {
 	observeLatency   func(latency time.Duration, isReadOnly bool)
 	loads            *clientload.Table
 	watch            WatchFunc
+	isHeapShort      func() bool
 	transferTimeout  time.Duration
 	startedAt        time.Time
 	ctx              context.Context // Ends in Close.
 	cancel           context.CancelFunc
 }
 
-// Options holds the parameters of a Service. All are required.
+// Options holds the parameters of a Service.
 type Options struct {
 	// MemoryBytes bounds the requests and responses that the Service holds.
 	MemoryBytes int
@@ -80,6 +81,8 @@ type Options struct {
 	ObserveLatency func(latency time.Duration, isReadOnly bool)
 	// Loads counts the calls of each client.
 	Loads *clientload.Table
+	// IsHeapShort, unless it is nil, reports whether fewer large calls must be in flight.
+	IsHeapShort func() bool
 	// Watch runs the RPC of that name.
 	Watch WatchFunc
 }
@@ -91,6 +94,7 @@ func NewService(backend Backend, options Options) *Service {
 		backend: backend, memory: newMemoryBudget(baseBytes), closeConnection: options.CloseConnection,
 		transferTimeout: baseTransferTimeout, startedAt: time.Now(), observeLatency: options.ObserveLatency, loads: options.Loads, watch: options.Watch,
 	}
+	s.isHeapShort = options.IsHeapShort
 	s.freeHandlerCount.Store(int64(options.MaxHandlerCount))
 	s.bulkMemory = s.memory.newBulkBudget(baseBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())

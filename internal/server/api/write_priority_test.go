@@ -12,15 +12,19 @@ import (
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
+func TestUnansweredReadsDelayNoWrite(t *testing.T) { requireWritesBesideReads(t, 100, 6) }
+
+func TestUnansweredLargeReadsDelayNoWrite(t *testing.T) { requireWritesBesideReads(t, 5, 200) }
+
 // No read ever ends, and those of each stream alone would fill the memory for calls.
-func TestUnansweredReadsDelayNoWrite(t *testing.T) {
-	const streamCount, messageCount, readsPerMessage = 3, 100, 100
+func requireWritesBesideReads(t *testing.T, readsPerMessage, keyCount int) {
+	const streamCount, messageCount = 3, 100
 	node := startNode(t, time.Hour, func(call txn.Call) {
 		if !call.Request.IsReadOnly() {
 			apitest.CommitCall(call)
 		}
 	})
-	reads := slices.Repeat([]*pb.Call{{Tag: 1, Request: newSizedRead(6, 0, 60_000)}}, readsPerMessage)
+	reads := slices.Repeat([]*pb.Call{{Tag: 1, Request: newSizedRead(keyCount, 0, 60_000)}}, readsPerMessage)
 	for range streamCount {
 		stream, refusedCount := openStream(t, pb.NewForestampClient(node.dialWithOptions())), 0
 		for range messageCount {

@@ -38,7 +38,6 @@ func NeedsHeapRelease(budgetMiB, byteCount int) bool {
 	if byteCount < minPacedReadBytes || int64(byteCount) < getHeapLimit(budgetMiB)/releaseDivisor {
 		return false
 	}
-	samples := []runtimemetrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
-	runtimemetrics.Read(samples)
-	return samples[0].Value.Uint64()-samples[1].Value.Uint64() > samples[2].Value.Uint64()
+	usedBytes, limitBytes := measureRuntime()
+	return usedBytes > limitBytes
 }

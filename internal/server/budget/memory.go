@@ -32,19 +32,20 @@ func getHeapLimit(budgetMiB int) int64 {
 // gRPC stream has five goroutines and takes up to 45 KB, or about 100 with TLS; see journal/memory.md.
 type connectionBudget struct {
 	maxCount                 int
+	connectionBytes          int64
 	maxHeapBytesPerGoroutine uint64
 }
 
 func getConnectionBudget(cluster *config.Cluster) connectionBudget {
 	if cluster.TLSDirectory != "" {
-		return connectionBudget{maxCount: 6 * cluster.MemoryBudgetMiB, maxHeapBytesPerGoroutine: 20 << 10}
+		return connectionBudget{maxCount: 6 * cluster.MemoryBudgetMiB, connectionBytes: 100_000, maxHeapBytesPerGoroutine: 20 << 10}
 	}
-	return connectionBudget{maxCount: 12 * cluster.MemoryBudgetMiB, maxHeapBytesPerGoroutine: 6 << 10}
+	return connectionBudget{maxCount: 12 * cluster.MemoryBudgetMiB, connectionBytes: 45_000, maxHeapBytesPerGoroutine: 6 << 10}
 }
 
-// ConfigureGC sets the process's garbage collector for the memory budget. GOGC and
+// ConfigureGC sets the process's garbage collector for the memory budget, and activates g. GOGC and
 // GOMEMLIMIT in the environment take precedence.
-func ConfigureGC(h *host.Host) {
+func (g *Guard) ConfigureGC(h *host.Host, connections Connections) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
@@ -52,23 +53,40 @@ func ConfigureGC(h *host.Host) {
 		// Near its limit the runtime releases and reuses pages in every cycle, so the top of the heap has small ones.
 		hugepage.EnableForHeap(int(getHeapLimit(budgetMiB) * 7 / 8))
 		debug.SetMemoryLimit(getHeapLimit(budgetMiB))
-		go balanceMemory(h, budgetMiB)
+		loan := &heapLoan{host: h, budgetMiB: budgetMiB}
+		go g.balanceMemory(h.Context, NewTable(budgetMiB), loan.updateLoan, newConnectionBound(connections, getConnectionBudget(h.GetCluster()), h.Logger))
 	}
 }
 
-// balanceMemory moves memory from the row cache to the heap while connections or a backlog need it, until
-// the server stops. The collector would otherwise run continuously, which makes a backlog grow.
-func balanceMemory(h *host.Host, budgetMiB int) {
-	for lentBytes, backlogBytes := int64(0), int64(0); host.SleepContext(h.Context, host.PollInterval); {
-		shortageBytes, connectionBytes := measureHeapShortage(h.GetCluster())
-		backlogBytes = min(max(shortageBytes, backlogBytes-backlogReturnBytes, 0), backlogBytes+backlogLoanBytes, h.Storage.Store.GetSpareMemoryBytes())
-		if neededBytes := max(min(shortageBytes, connectionBytes), backlogBytes) / loanStepBytes * loanStepBytes; neededBytes != lentBytes {
-			lentBytes = neededBytes
-			debug.SetMemoryLimit(getHeapLimit(budgetMiB) + lentBytes)
-		}
-		// The store of a snapshot starts without a loan. Run reports a failure of storage.
-		_ = h.Storage.Store.LendMemory(lentBytes)
+// heapLoan moves memory from the row cache to the heap while connections or a backlog need it.
+// The collector would otherwise run continuously, which makes a backlog grow.
+type heapLoan struct {
+	host                    *host.Host
+	budgetMiB               int
+	lentBytes, backlogBytes int64
+}
+
+// updateLoan returns what the heap has free after a collection with the largest possible loan. If isUrgent,
+// it first collects garbage, and then borrows all that it needs at once.
+func (l *heapLoan) updateLoan(isUrgent bool) (roomBytes int64) {
+	if isUrgent {
+		debug.FreeOSMemory()
 	}
+	store := l.host.Storage.Store
+	shortageBytes, connectionBytes := measureHeapShortage(l.host.GetCluster())
+	gradualBytes := min(shortageBytes, l.backlogBytes+backlogLoanBytes, store.GetSpareMemoryBytes())
+	if isUrgent {
+		gradualBytes = shortageBytes
+	}
+	lendableBytes := store.GetLendableMemoryBytes()
+	l.backlogBytes = min(max(gradualBytes, l.backlogBytes-backlogReturnBytes, 0), lendableBytes)
+	neededBytes := max(min(shortageBytes, connectionBytes, lendableBytes), l.backlogBytes) / loanStepBytes * loanStepBytes
+	// The store of a snapshot starts without a loan. Run reports a failure of storage.
+	if _ = store.LendMemory(neededBytes); neededBytes != l.lentBytes {
+		l.lentBytes = neededBytes
+		debug.SetMemoryLimit(getHeapLimit(l.budgetMiB) + neededBytes)
+	}
+	return NewTable(l.budgetMiB).RuntimeBytes/2 + lendableBytes - shortageBytes
 }
 
 // measureHeapShortage returns by how much the heap's limit must rise to leave half of the runtime's

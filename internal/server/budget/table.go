@@ -16,15 +16,16 @@ const (
 )
 
 // Table divides memory_budget_mib. The users of the Go heap rarely peak together, so their limits exceed RuntimeBytes.
-// The rest of GetPeakHeapBytes is borrowed from the row cache (see balanceMemory), and then taken from ReserveBytes.
+// The rest of GetPeakHeapBytes is borrowed from the row cache (see heapLoan). Before it uses up ReserveBytes, the Guard holds back the clients.
 type Table struct {
 	StorageBytes, RuntimeBytes, ReserveBytes int64
 
-	QueueBytes   int // protocol.Parameters.QueueBytes.
-	MailboxBytes int // The input from peers that waits for one role.
-	APIBytes     int // The requests and responses of all clients.
-	HandlerCount int
-	WatchCount   int
+	QueueBytes     int // protocol.Parameters.QueueBytes.
+	MailboxBytes   int // The input from peers that waits for one role.
+	SendQueueBytes int // The frames that wait for all peers.
+	APIBytes       int // The requests and responses of all clients.
+	HandlerCount   int
+	WatchCount     int
 }
 
 // NewTable returns the table of a node with a budget of budgetMiB.
@@ -36,7 +37,7 @@ func NewTable(budgetMiB int) Table {
 	runtimeBytes := min(usableBytes-budget*5/16, 128<<20+budget*7/32, 4<<30)
 	return Table{
 		StorageBytes: usableBytes - runtimeBytes, RuntimeBytes: runtimeBytes, ReserveBytes: budget / 8,
-		QueueBytes: int(runtimeBytes / 2), MailboxBytes: int(runtimeBytes / 16), APIBytes: int(runtimeBytes * 15 / 32),
+		QueueBytes: int(runtimeBytes / 2), MailboxBytes: int(runtimeBytes / 16), SendQueueBytes: int(runtimeBytes / 4), APIBytes: int(runtimeBytes * 15 / 32),
 		HandlerCount: handlersPerMiB * budgetMiB, WatchCount: min(max(budgetMiB/watchBudgetMiB, minWatchCount), maxWatchCount),
 	}
 }

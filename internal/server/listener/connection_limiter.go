@@ -3,6 +3,7 @@ package listener
 import (
 	"cmp"
 	"maps"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -26,11 +27,12 @@ const (
 type Limiter struct {
 	refusedCount, evictedCount atomic.Uint64
 
-	mutex       sync.Mutex
-	maxCount    int
-	connections map[*net.TCPConn]*limitedListener // Includes closed ones until the next sweep.
-	sweepCount  int                               // The size of connections that triggers a sweep.
-	stalls      map[*net.TCPConn]stall            // Those that the last CloseStalledConnections has listed and left open.
+	mutex                        sync.Mutex
+	maxCount                     int // The lower of configuredCount and memoryCount.
+	configuredCount, memoryCount int
+	connections                  map[*net.TCPConn]*limitedListener // Includes closed ones until the next sweep.
+	sweepCount                   int                               // The size of connections that triggers a sweep.
+	stalls                       map[*net.TCPConn]stall            // Those that the last CloseStalledConnections has listed and left open.
 }
 
 // limitedListener is a listener whose connections count against a Limiter.
@@ -41,7 +43,7 @@ type limitedListener struct {
 }
 
 func NewLimiter(maxCount int) *Limiter {
-	return &Limiter{maxCount: maxCount, connections: map[*net.TCPConn]*limitedListener{}}
+	return &Limiter{maxCount: maxCount, configuredCount: maxCount, memoryCount: math.MaxInt, connections: map[*net.TCPConn]*limitedListener{}}
 }
 
 func (c *Limiter) OpenListener(address string) (net.Listener, error) {
@@ -156,7 +158,31 @@ func (c *Limiter) GetMaxCount() int {
 func (c *Limiter) SetMaxCount(maxCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.maxCount = maxCount
+	c.configuredCount = maxCount
+	c.applyMaxCount()
+}
+
+// GetOpenCount returns the number of open connections.
+func (c *Limiter) GetOpenCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.removeClosed()
+	return len(c.connections)
+}
+
+// SetMemoryBound is a second SetMaxCount. The room for health checks is in addition to count.
+func (c *Limiter) SetMemoryBound(count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.memoryCount = count + (count+6)/7
+	c.applyMaxCount()
+}
+
+func (c *Limiter) applyMaxCount() {
+	maxCount := min(c.configuredCount, c.memoryCount)
+	if c.maxCount = maxCount; len(c.connections) <= c.getListenerShare() {
+		return
+	}
 	c.removeClosed()
 	idleTimes := make(map[*net.TCPConn]time.Duration, len(c.connections))
 	for connection := range c.connections {

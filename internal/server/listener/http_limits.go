@@ -31,7 +31,7 @@ func LimitRequestMemory(server *http.Server) {
 		MaxReceiveBufferPerConnection: maxHTTP2StreamCount * api.HTTP2StreamWindowBytes,
 	}
 	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
-		return context.WithValue(ctx, streamCountKey{}, new(atomic.Int32))
+		return context.WithValue(api.NewHTTPConnectionContext(ctx), streamCountKey{}, new(atomic.Int32))
 	}
 	handler := server.Handler
 	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -54,8 +54,11 @@ func (s *Store) LendMemory(byteCount int64) error {
 	})
 }
 
-// GetSpareMemoryBytes returns two thirds of the largest possible loan. It never blocks.
-func (s *Store) GetSpareMemoryBytes() int64 { return s.engine.Load().memory.GetLendableBytes() * 2 / 3 }
+// GetLendableMemoryBytes returns the largest possible loan. It never blocks.
+func (s *Store) GetLendableMemoryBytes() int64 { return s.engine.Load().memory.GetLendableBytes() }
+
+// GetSpareMemoryBytes returns two thirds of GetLendableMemoryBytes.
+func (s *Store) GetSpareMemoryBytes() int64 { return s.GetLendableMemoryBytes() * 2 / 3 }
 
 // EstimateSpareMemoryBytes returns GetSpareMemoryBytes of a store with a budget of memoryBytes, whose point index takes indexBytes.
 func EstimateSpareMemoryBytes(memoryBytes, indexBytes int64) int64 {

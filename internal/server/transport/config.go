@@ -59,6 +59,8 @@ type Config struct {
 	// MaxHandshakeCount bounds the unauthenticated connections. Further ones wait
 	// in the listener's backlog.
 	MaxHandshakeCount int
+	// QueueBytes bounds the large frames that wait on all connections together, beyond one on each. It is raised to what one full queue needs.
+	QueueBytes int
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// maxQueuedBytes is the queue size from which new frames are dropped.
 	maxQueuedBytes = 16 << 20
+	// Config.QueueBytes drops no frame up to maxSmallFrameBytes, as those of votes are, and none from a queue below minQueuedBytes.
+	maxSmallFrameBytes, minQueuedBytes = 32 << 10, 256 << 10
 	// maxQueueAge is the time after which a queued frame is dropped.
 	maxQueueAge = 2 * time.Second
 	// These bound the delay between failed dials, which a connection from the peer ends.
@@ -64,7 +66,7 @@ func (c *connection) sendFrame(f frame, now time.Duration) {
 		return
 	}
 	c.dropExpiredFrames(now)
-	if c.socket == nil && !c.isDialing || c.queuedBytes >= maxQueuedBytes {
+	if c.socket == nil && !c.isDialing || c.queuedBytes >= c.getQueueLimit(f) {
 		c.peer.transport.counters.droppedFrames.Add(1)
 		return
 	}
@@ -77,6 +79,16 @@ func (c *connection) sendFrame(f frame, now time.Duration) {
 	c.queue = append(c.queue, queuedFrame{f, now})
 	c.addQueuedBytes(f.getWireBytes())
 	c.startWriter()
+}
+
+// getQueueLimit returns the queue size from which f is dropped. No queue takes more than
+// all leave unused, so any number of stalled peers leave memory for the others.
+func (c *connection) getQueueLimit(f frame) int {
+	t := c.peer.transport
+	if len(f.payload) <= maxSmallFrameBytes {
+		return maxQueuedBytes
+	}
+	return min(max(t.config.QueueBytes-int(t.counters.queuedBytes.Load()), minQueuedBytes), maxQueuedBytes)
 }
 
 func (c *connection) countFrame(f frame) {

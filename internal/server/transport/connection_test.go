@@ -25,3 +25,24 @@ func TestBulkQueueAcceptsACopyOnlyAfterTheFrameHasExpired(t *testing.T) {
 	}
 	require.Equal(t, maxQueueAge+1, c.queue[0].queuedAt)
 }
+
+// The 25 peers are those of a node among 22 groups in five regions.
+func TestStalledPeersShareTheQueueMemory(t *testing.T) {
+	const peerCount, queueBytes, frameBytes = 25, 88 << 20, 1 << 20
+	transport, large := &Transport{config: Config{QueueBytes: queueBytes}}, newFrame(make([]byte, frameBytes))
+	stalled := make([]connection, peerCount)
+	for range 2 * maxQueuedBytes / frameBytes {
+		for i := range stalled {
+			stalled[i].peer, stalled[i].isDialing = &peer{transport: transport}, true
+			stalled[i].sendFrame(large, 0)
+		}
+	}
+	require.LessOrEqual(t, int(transport.counters.queuedBytes.Load()), queueBytes)
+
+	frameCount := len(stalled[0].queue)
+	stalled[0].sendFrame(newFrame(make([]byte, 100)), 0)
+	require.Len(t, stalled[0].queue, frameCount+1, "a small frame is dropped")
+	idle := connection{peer: &peer{transport: transport}, isDialing: true}
+	idle.sendFrame(large, 0)
+	require.Len(t, idle.queue, 1, "the frame for another peer is dropped")
+}

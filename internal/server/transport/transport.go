@@ -63,6 +63,7 @@ func New(config Config) (*Transport, error) {
 	redundancy.CopyCount = cmp.Or(redundancy.CopyCount, defaultCopyCount)
 	redundancy.MaxConnectionCount = cmp.Or(redundancy.MaxConnectionCount, DefaultMaxConnectionCount)
 	config.MaxHandshakeCount = cmp.Or(config.MaxHandshakeCount, DefaultMaxHandshakeCount)
+	config.QueueBytes = max(config.QueueBytes, 2*maxQueuedBytes)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	switch nodeCount := config.Layout.NodeCount(); {
 	case config.Listener == nil || config.HandleFrame == nil || config.GetIdentity == nil || config.CheckIdentity == nil:

@@ -1,0 +1,168 @@
+package listener
+
+import (
+	"cmp"
+	"io"
+	"net"
+	"sync/atomic"
+	"syscall"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/mem"
+)
+
+// gRPC and net/http buffer what they read before any handler can reserve memory for it: up to a window for
+// each stream. So the sockets of clients are not read while the process lacks memory, and TCP holds back their senders.
+
+// MemoryGate admits the reads of client connections.
+type MemoryGate interface {
+	// StartRead returns nil if a connection may read, which must call FinishRead once it has handled the data.
+	// Otherwise the caller waits for the channel to close, and asks again.
+	StartRead() <-chan struct{}
+	FinishRead()
+}
+
+// GateListener returns listener, which must accept TCP connections, with gate before its accepts and their reads.
+func GateListener(listener net.Listener, gate MemoryGate) net.Listener {
+	return gatedListener{listener, gate}
+}
+
+type gatedListener struct {
+	net.Listener
+	gate MemoryGate
+}
+
+// Accept implements net.Listener.
+func (l gatedListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return newGatedConnection(connection, l.gate), nil
+}
+
+// GateCredentials is GateListener for gRPC, which sets its socket options only on a *net.TCPConn from its listener.
+func GateCredentials(inner credentials.TransportCredentials, gate MemoryGate) credentials.TransportCredentials {
+	return gatedCredentials{inner, gate}
+}
+
+type gatedCredentials struct {
+	credentials.TransportCredentials
+	gate MemoryGate
+}
+
+// ServerHandshake implements credentials.TransportCredentials.
+func (c gatedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return c.TransportCredentials.ServerHandshake(newGatedConnection(connection, c.gate))
+}
+
+type gatedConnection struct {
+	*net.TCPConn
+	gate   MemoryGate
+	socket syscall.RawConn
+	// isReading is set from a successful StartRead until the next read or Close.
+	isReading, isClosed atomic.Bool
+	// readSocket is the method value of readIfAdmitted, so that a read allocates nothing.
+	readSocket func(descriptor uintptr) bool
+	read       readyRead
+}
+
+// readyRead holds the arguments and results of one ReadOnReady.
+type readyRead struct {
+	pool                   mem.BufferPool
+	bufferBytes, byteCount int
+	buffer                 *[]byte
+	err                    error
+	retry                  <-chan struct{}
+}
+
+// newGatedConnection waits for gate, because the server then allocates the state of the connection.
+func newGatedConnection(connection net.Conn, gate MemoryGate) *gatedConnection {
+	c := &gatedConnection{TCPConn: connection.(*net.TCPConn), gate: gate}
+	c.socket, _ = c.SyscallConn() // It fails only for a nil connection.
+	c.readSocket = c.readIfAdmitted
+	c.waitToRead() // If it fails, so does the first read.
+	return c
+}
+
+func (c *gatedConnection) startRead() <-chan struct{} {
+	retry := c.gate.StartRead()
+	if retry == nil {
+		if c.isReading.Store(true); c.isClosed.Load() {
+			c.finishRead()
+		}
+	}
+	return retry
+}
+
+func (c *gatedConnection) finishRead() {
+	if c.isReading.Swap(false) {
+		c.gate.FinishRead()
+	}
+}
+
+// waitToRead fails once the socket is closed, so that the connection's memory is freed while the gate admits no read.
+func (c *gatedConnection) waitToRead() bool {
+	for retry := c.startRead(); retry != nil; retry = c.startRead() {
+		if c.socket.Control(func(uintptr) {}) != nil {
+			return false
+		}
+		<-retry
+	}
+	return true
+}
+
+// Read waits after the read, whose buffer exists already. An idle connection would have passed an earlier check long before its data.
+func (c *gatedConnection) Read(buffer []byte) (int, error) {
+	c.finishRead()
+	byteCount, err := c.TCPConn.Read(buffer)
+	if byteCount > 0 && !c.waitToRead() {
+		return 0, net.ErrClosed
+	}
+	return byteCount, err
+}
+
+// Close implements net.Conn.
+func (c *gatedConnection) Close() error {
+	c.isClosed.Store(true)
+	c.finishRead()
+	return c.TCPConn.Close()
+}
+
+// ReadOnReady implements the Reader of gRPC's package readyreader, through which a connection without TLS has no buffer while it waits.
+func (c *gatedConnection) ReadOnReady(bufferBytes int, pool mem.BufferPool) (*[]byte, int, error) {
+	for {
+		c.read = readyRead{pool: pool, bufferBytes: bufferBytes}
+		err := c.socket.Read(c.readSocket)
+		read := c.read
+		switch c.read = (readyRead{}); {
+		case err != nil:
+			return nil, 0, err
+		case read.retry == nil:
+			return read.buffer, read.byteCount, read.err
+		}
+		<-read.retry
+	}
+}
+
+// readIfAdmitted reports whether it has set the results in c.read, which it has not if the socket has no data.
+func (c *gatedConnection) readIfAdmitted(descriptor uintptr) bool {
+	r := &c.read
+	c.finishRead()
+	if r.retry = c.startRead(); r.retry != nil {
+		return true
+	}
+	buffer := r.pool.Get(r.bufferBytes)
+	byteCount, err := syscall.Read(int(descriptor), *buffer)
+	for err == syscall.EINTR {
+		byteCount, err = syscall.Read(int(descriptor), *buffer)
+	}
+	if byteCount > 0 {
+		r.buffer, r.byteCount, r.err = buffer, byteCount, nil
+		return true
+	}
+	r.pool.Put(buffer)
+	c.finishRead()
+	r.err = cmp.Or(err, io.EOF)
+	return err != syscall.EAGAIN
+}

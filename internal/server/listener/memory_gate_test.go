@@ -1,0 +1,150 @@
+package listener
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/mem"
+)
+
+type testGate struct {
+	retry                   atomic.Pointer[chan struct{}]
+	readCount, refusedCount atomic.Int64
+}
+
+func (g *testGate) StartRead() <-chan struct{} {
+	if retry := g.retry.Load(); retry != nil {
+		g.refusedCount.Add(1)
+		return *retry
+	}
+	g.readCount.Add(1)
+	return nil
+}
+
+func (g *testGate) FinishRead() { g.readCount.Add(-1) }
+
+func (g *testGate) setClosed(isClosed bool) {
+	var next *chan struct{}
+	if isClosed {
+		next = new(make(chan struct{}))
+	}
+	if retry := g.retry.Swap(next); retry != nil {
+		close(*retry)
+	}
+}
+
+// startGatedServer returns a function that makes one request on a persistent connection.
+func startGatedServer(t *testing.T, protocol string, gate MemoryGate, limiter *Limiter) (sendRequest func(context.Context) error) {
+	socket, err := limiter.OpenListener("127.0.0.1:0")
+	require.NoError(t, err)
+	if protocol == "http" {
+		server := &http.Server{Handler: http.NotFoundHandler()}
+		go server.Serve(GateListener(socket, gate)) //nolint:errcheck // It ends with Close.
+		t.Cleanup(func() { require.NoError(t, server.Close()) })
+		transport := new(http.Transport)
+		return func(ctx context.Context) error {
+			request, _ := http.NewRequestWithContext(ctx, http.MethodHead, "http://"+socket.Addr().String(), nil)
+			response, err := transport.RoundTrip(request)
+			if err != nil {
+				return err
+			}
+			return response.Body.Close()
+		}
+	}
+	server := grpc.NewServer(grpc.Creds(GateCredentials(insecure.NewCredentials(), gate)))
+	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
+	go server.Serve(socket) //nolint:errcheck // It ends with Stop.
+	t.Cleanup(server.Stop)
+	channel, err := grpc.NewClient(socket.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, channel.Close()) })
+	return func(ctx context.Context) error {
+		_, err := grpc_health_v1.NewHealthClient(channel).Check(ctx, new(grpc_health_v1.HealthCheckRequest))
+		return err
+	}
+}
+
+func TestOpenConnectionIsNotServedWhileTheGateIsClosed(t *testing.T) {
+	for _, protocol := range []string{"grpc", "http"} {
+		t.Run(protocol, func(t *testing.T) {
+			gate, limiter := new(testGate), NewLimiter(100)
+			sendRequest := startGatedServer(t, protocol, gate, limiter)
+			require.NoError(t, sendRequest(t.Context()))
+			isIdle := func() bool { return gate.readCount.Load() == 0 }
+			require.Eventually(t, isIdle, time.Minute, time.Millisecond)
+
+			gate.setClosed(true)
+			result := make(chan error, 1)
+			go func() { result <- sendRequest(t.Context()) }()
+			require.Eventually(t, func() bool { return gate.refusedCount.Load() > 0 }, time.Minute, time.Millisecond)
+			time.Sleep(50 * time.Millisecond)
+			require.Empty(t, result)
+			gate.setClosed(false)
+			require.NoError(t, <-result)
+
+			limiter.CloseConnections(false)
+			require.Eventually(t, isIdle, time.Minute, time.Millisecond)
+		})
+	}
+}
+
+func TestReadOfAClosedSocketEndsWhileTheGateIsClosed(t *testing.T) {
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer socket.Close() //nolint:errcheck // It has no pending data.
+	for name, read := range map[string]func(*gatedConnection) error{
+		"Read":        func(c *gatedConnection) error { _, err := c.Read(make([]byte, 1)); return err },
+		"ReadOnReady": func(c *gatedConnection) error { _, _, err := c.ReadOnReady(1, mem.NopBufferPool{}); return err },
+	} {
+		sender, err := net.Dial("tcp", socket.Addr().String())
+		require.NoError(t, err)
+		accepted, err := socket.Accept()
+		require.NoError(t, err)
+		gate := new(testGate)
+		gated := newGatedConnection(accepted, gate)
+		gate.setClosed(true)
+		_, err = sender.Write([]byte{0})
+		require.NoError(t, err)
+		var reader sync.WaitGroup
+		var readErr error
+		reader.Go(func() { readErr = read(gated) })
+		require.Eventually(t, func() bool { return gate.refusedCount.Load() > 0 }, time.Minute, time.Millisecond, name)
+		require.NoError(t, accepted.Close())
+		gate.setClosed(true)
+		reader.Wait()
+		require.ErrorIs(t, readErr, net.ErrClosed, name)
+		require.Zero(t, gate.readCount.Load(), name)
+		require.NoError(t, sender.Close())
+	}
+}
+
+func TestMemoryBoundClosesOnlyTheConnectionsBeyondIt(t *testing.T) {
+	const openCount = 20
+	limiter := NewLimiter(100)
+	socket, err := limiter.OpenListener("127.0.0.1:0")
+	require.NoError(t, err)
+	defer socket.Close() //nolint:errcheck // It has no pending data.
+	for range openCount {
+		sender, err := net.Dial("tcp", socket.Addr().String())
+		require.NoError(t, err)
+		defer sender.Close() //nolint:errcheck // It has sent nothing.
+		_, err = socket.Accept()
+		require.NoError(t, err)
+	}
+	for count := openCount; count > 0; count-- {
+		limiter.SetMemoryBound(count)
+		require.Equal(t, count, limiter.GetOpenCount())
+	}
+	limiter.SetMemoryBound(1000)
+	require.Equal(t, 100, limiter.GetMaxCount())
+}
