@@ -83,6 +83,7 @@ those commits tried and removed survive only as their descriptions here.
 - [A full disk must free itself](full-disk.md)
 - [One budget for disk space](space-budget.md)
 - [Memory, large reads and a disk that is the limit](memory.md)
+- [A bound on the sum of all memory](memory-bound.md)
 - [Descriptors, logs and shutdown](process-limits.md)
 
 ## Replicas that differ

@@ -45,4 +45,4 @@ The clients could encode the timeout first, but both have their own timer alread
 
 ## Remaining gap
 
-Reads and large calls may each take 3/4 of the pool for calls, so an overload of both at once can take all of it from small writes. That is from the code, and was not run.
+Reads and large calls may each take 3/4 of the pool for calls, so an overload of both at once could take all of it from small writes. They [now share 7/8](bugs/reads_and_large_calls_refuse_writes.md).

@@ -159,4 +159,4 @@ that in the handler was rejected, because the trailers of a unary call would the
 The API's pools totaled 60/32 of the figure that was documented as their bound, and the feed and local reads were in no sum. `budget.Table` now has every share, and the API's option is its real total. No limit changed.
 
 With the default budget the limits add up to 613 MiB, against a heap of 352. They fit with the reserve and the loan from the row cache, unless the point index has taken that.
-To fit with a full index, the API's pools would have to be halved. That was not done: it lowers documented limits, among them those of imports and large reads, for a peak of all pools at once that no test has produced.
+To fit with a full index, the API's pools would have to be halved. That was not done: it lowers documented limits, among them those of imports and large reads, for a peak of all pools at once that no test had produced. [A later one](memory-bound.md) did.

@@ -17,8 +17,8 @@ to every read and write. It reads the idle time from `TCP_INFO` for at most 64 c
 
 **The log could kill or block the process.** The Go runtime exits on `EPIPE` from descriptors 1 and 2 unless `SIGPIPE` is ignored.
 A full pipe blocked whichever goroutine logged. `O_NONBLOCK` was rejected, because the flag is shared with every other writer of the
-pipe and splits records. A bounded queue now takes all records, including the final error message. A panic's stack trace still goes
-directly to descriptor 2, so with a full pipe a crashing node hangs, and `/healthz` stops answering.
+pipe and splits records. A bounded queue now takes all records, including the final error message. A panic's stack trace goes
+directly to descriptor 2, which [is reopened](bugs/crash_hangs_on_full_pipe.md) for that.
 
 **A silent connection delayed exit by 30 s.** Both `Stop` and `GracefulStop` of grpc-go wait for connections that are still in their
 handshake, whose timeout is 120 s. The limiter knows every socket, so the server closes them itself. The timeout that blames the disk

@@ -6,9 +6,11 @@
 Two further runs had three regions, two groups and 300 concurrent calls, some with such values. The highest peaks were 135 and 132 MiB before any fault, and 144 and 151 MiB after all nodes
 were killed and one group returned 12 s late. Both histories were correct.
 
-**Cause.** It was not traced, and no fix was tried. The peak rises with the number of connections and of concurrent calls.
+**Cause.** gRPC buffers up to 128 KiB for each stream outside any pool, and the roles and the store make about ten copies of each admitted value. At this budget the connections
+take half of the heap, and the executable 39 MiB. [The fix for the default budget](../memory-bound.md) does not suffice here, because the reserve of 16 MiB is less than the copies of one burst:
+700 clients with 3 calls each reached 209 MiB in 10 s, and 201 before it (one run each).
 
-The table has the peak resident MiB of a cluster of one node after 5 s of transactions that each get one value and put one. The node and its clients shared two cores
+The table is from before that fix. It has the peak resident MiB of a cluster of one node after 5 s of transactions that each get one value and put one. The node and its clients shared two cores
 of a loaded host. Each figure is one run.
 
 | Clients | Concurrent calls of each | Values of 40 KB | Of 100 bytes |

@@ -1,11 +1,20 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forestamp/forestamp/internal/format/apicodec"
+	"github.com/forestamp/forestamp/internal/server/clientload"
+	"github.com/forestamp/forestamp/internal/server/security"
+	"github.com/forestamp/forestamp/internal/txn"
+	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
 // Reflection also finds a pool that is added later.
@@ -78,4 +87,38 @@ func TestRequestsOfAnHTTP2ConnectionShareItsPartOfThePools(t *testing.T) {
 	require.True(t, reserveHalf(request))
 	require.False(t, reserveHalf(request))
 	require.True(t, reserveHalf(newRequest()))
+}
+
+// holdingBackend completes no call.
+type holdingBackend struct {
+	Backend
+	callCount int
+}
+
+func (b *holdingBackend) GetClusterTime() time.Duration { return time.Hour }
+
+func (b *holdingBackend) Submit(calls []txn.Call) *txn.Error {
+	b.callCount += len(calls)
+	return nil
+}
+
+func TestFewerLargeCallsStartWhileTheHeapIsShort(t *testing.T) {
+	countStartedCalls := func(valueBytes int, isHeapShort bool) int {
+		backend := new(holdingBackend)
+		service := NewService(backend, Options{MemoryBytes: 6 << 20, ObserveLatency: func(time.Duration, bool) {}, IsHeapShort: func() bool { return isHeapShort }})
+		defer service.Close()
+		put := &pb.Operation_Put{Key: "key", Data: &pb.Operation_Put_ValueBytes{ValueBytes: make([]byte, valueBytes)}}
+		data, err := proto.Marshal(&pb.CommitRequest{Operations: []*pb.Operation{{Kind: &pb.Operation_Put_{Put: put}}}})
+		require.NoError(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel() // No call waits for memory.
+		for range 2000 {
+			c := &caller{service: service, ctx: ctx, role: security.RoleAdmin, counters: new(clientload.Counters), callPools: &service.memory.callPools, finished: make(chan struct{})}
+			c.startCalls(message{data: data}, []encodedCall{newEncodedCall(apicodec.Call{Request: data})}, nil)
+		}
+		return backend.callCount
+	}
+	require.Positive(t, countStartedCalls(20_000, true))
+	require.Equal(t, countStartedCalls(20_000, false)/shortageChargeFactor, countStartedCalls(20_000, true))
+	require.Equal(t, countStartedCalls(100, false), countStartedCalls(100, true))
 }

@@ -25,8 +25,10 @@ const (
 	checksPerMeasurement, maxCheckCount = 32, 128
 	// If no step frees enough memory, the clients are not the cause, and are not held back again for this long.
 	suspensionTime = time.Second
-	shortageHold   = 10 * time.Second
-	drainTime      = time.Second
+	// drainTime is how long the work in progress usually takes to end.
+	drainTime = time.Second
+	// shortageHold outlasts the pauses between bursts.
+	shortageHold = 10 * time.Second
 )
 
 // Guard keeps the resident memory of the process within its budget. It does nothing before ConfigureGC.
@@ -104,6 +106,14 @@ func (g *Guard) balanceMemory(ctx context.Context, table Table, updateLoan func(
 	defer g.releaseWaiters(nil)
 	defer g.table.Store(nil)
 	var shortAt time.Time
+	measureRoom := func(isUrgent bool) int64 {
+		roomBytes := updateLoan(isUrgent)
+		if roomBytes < table.RuntimeBytes/2 {
+			shortAt = time.Now()
+		}
+		g.isShort.Store(time.Since(shortAt) < shortageHold)
+		return roomBytes
+	}
 	for ticks, resumeAt := time.Tick(host.PollInterval), time.Now(); ctx.Err() == nil; {
 		if time.Since(resumeAt) >= 0 {
 			g.table.Store(&table)
@@ -111,33 +121,26 @@ func (g *Guard) balanceMemory(ctx context.Context, table Table, updateLoan func(
 		select {
 		case <-ctx.Done():
 		case <-g.wakeups:
-			g.isShort.Store(true)
-			g.freeMemory(&table, updateLoan, bound)
+			g.freeMemory(&table, measureRoom, bound)
 			if g.externalBytes.Store(g.measureExternal()); g.isExhausted(&table) {
 				g.table.Store(nil)
 				resumeAt = time.Now().Add(suspensionTime)
 			}
 			g.releaseWaiters(nil)
-			shortAt = time.Now()
 		case <-ticks:
 			if bound.recordGrowth() {
 				runtime.GC() // Only a collection measures what the new connections hold.
 			}
 			// The work that has passed the gate grows further, so the connections must leave room for that.
-			roomBytes := updateLoan(false)
-			bound.fitCount(roomBytes - table.RuntimeBytes*3/8)
-			if roomBytes < table.RuntimeBytes/2 {
-				shortAt = time.Now()
-			}
-			g.isShort.Store(time.Since(shortAt) < shortageHold)
+			bound.fitCount(measureRoom(false) - table.RuntimeBytes*3/8)
 			g.externalBytes.Store(g.measureExternal())
 			g.measureMemory()
 		}
 	}
 }
 
-// freeMemory collects garbage and borrows from the row cache until the heap has room. The work in progress
-// usually ends within drainTime, so only then it closes connections. If none may be closed, it waits only while the room grows.
+// freeMemory collects garbage and borrows from the row cache until the heap has room. It closes
+// some connections after each drainTime. If none may be closed, it waits only while the room grows.
 func (g *Guard) freeMemory(table *Table, updateLoan func(isUrgent bool) (roomBytes int64), bound *connectionBound) {
 	for previousBytes, closeAt := int64(math.MinInt64), time.Now().Add(drainTime); ; {
 		roomBytes := updateLoan(true)

@@ -77,12 +77,9 @@ func TestReadsWaitForOneCollectionIfGarbageExceedsTheLimit(t *testing.T) {
 	runWithHeapModel(t, 2000, func(m *heapModel) {
 		m.garbageBytes.Store(modelLimitBytes - m.getRetainedBytes())
 		require.Zero(t, m.measureReadDelay(1000))
-		require.False(t, m.IsHeapShort())
 		m.garbageBytes.Add(50 << 20)
 		require.Equal(t, modelCollectionTime, m.measureReadDelay(checksPerMeasurement))
 		require.Equal(t, 2000, m.GetOpenCount())
-		require.True(t, m.IsHeapShort())
-		time.Sleep(shortageHold + time.Second)
 		require.False(t, m.IsHeapShort())
 	})
 }
@@ -127,8 +124,10 @@ func TestConnectionsAreAdmittedWhileTheyLeaveRoom(t *testing.T) {
 		m.liveBytes.Store(150 << 20)
 		time.Sleep(time.Second)
 		require.EqualValues(t, 4000, m.maxCount.Load())
+		require.True(t, m.IsHeapShort())
 		m.liveBytes.Store(0)
-		time.Sleep(time.Second)
+		time.Sleep(shortageHold + time.Second)
+		require.False(t, m.IsHeapShort())
 		require.InDelta(t, initialCount, m.maxCount.Load(), 1)
 	})
 }

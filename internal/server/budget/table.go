@@ -43,7 +43,7 @@ func NewTable(budgetMiB int) Table {
 }
 
 // GetPeakHeapBytes returns what the queues, the mailboxes, the API and the feed hold if all are at
-// their limits. It omits garbage, the connections of clients and the send queues of those to peers.
+// their limits. It omits garbage, the connections of clients and SendQueueBytes.
 func (t Table) GetPeakHeapBytes() int64 {
 	queues := protocol.Parameters{QueueBytes: t.QueueBytes}
 	return int64(queues.GetQueueBytes(protocol.PeakShare) + protocol.RoleCount*t.MailboxBytes + t.APIBytes + feed.GetPeakBytes(t.WatchCount))
