@@ -20,10 +20,12 @@ type clusterSelection struct {
 
 	mutex       sync.Mutex
 	reportedIDs map[string]string // The last nonempty one, by listed address.
+	// removedIDs holds the cluster from which the node of an address was removed. That address keeps no client there.
+	removedIDs map[string]string
 }
 
 func newClusterSelection(requiredID string) *clusterSelection {
-	return &clusterSelection{requiredID: requiredID, reportedIDs: map[string]string{}}
+	return &clusterSelection{requiredID: requiredID, reportedIDs: map[string]string{}, removedIDs: map[string]string{}}
 }
 
 // recordID notes the cluster ID of the node at a listed address.
@@ -35,19 +37,26 @@ func (s *clusterSelection) recordID(address, id string) {
 		return
 	}
 	s.reportedIDs[address] = id
-	if len(slices.Compact(slices.Sorted(maps.Values(s.reportedIDs)))) == 1 {
-		s.selectedID.setID(id)
+	memberIDs := maps.Clone(s.reportedIDs)
+	maps.DeleteFunc(memberIDs, func(address, id string) bool { return s.removedIDs[address] == id })
+	if len(memberIDs) == 0 {
+		memberIDs = s.reportedIDs
+	}
+	if ids := slices.Compact(slices.Sorted(maps.Values(memberIDs))); len(ids) == 1 {
+		s.selectedID.setID(ids[0])
 	} else if !s.hasRoutedCall.Load() {
 		s.selectedID.setID("")
 	}
 	s.standbyID.setID(s.selectedID.getID())
 }
 
-// forgetAddress follows the removal of an endpoint. Its last ID would otherwise keep the client in that cluster for good.
-func (s *clusterSelection) forgetAddress(address string) {
+// recordRemovals notes the addresses of the nodes that the cluster id has removed.
+func (s *clusterSelection) recordRemovals(id string, addresses []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.reportedIDs, address)
+	for _, address := range addresses {
+		s.removedIDs[address] = id
+	}
 }
 
 // describeConflict returns errOtherCluster with the cluster of each listed address.

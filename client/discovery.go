@@ -34,6 +34,7 @@ func (s *sharedClusterID) getID() string {
 // recordNode follows a message in which e names its node. It may disconnect e.
 func (c *Client) recordNode(e *endpoint, header apicodec.Header) {
 	e.node, e.replicaAddresses = *header.Node, header.Node.ReplicaAddresses
+	c.cluster.recordRemovals(e.node.ClusterID, e.node.RemovedAddresses)
 	if !e.isDiscovered {
 		c.cluster.recordID(e.address, e.node.ClusterID)
 	} else if e.node.ClusterID == "" && header.IsUnavailable { // It may join any cluster. If available, it runs an earlier release.
@@ -156,7 +157,6 @@ func (c *Client) forgetRemovedNode(e *endpoint) bool {
 		return false
 	}
 	c.removeEndpoint(e)
-	c.cluster.forgetAddress(e.address)
 	return true
 }
 

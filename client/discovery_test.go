@@ -222,8 +222,19 @@ func TestClientUsesAddedNodesAndForgetsRemovedOnes(t *testing.T) {
 }
 
 func TestClientFollowsAMigrationAfterTheRemovalOfAListedNode(t *testing.T) {
+	t.Run("stopped first", func(t *testing.T) { migrateAfterRemoval(t, true) })
+	t.Run("stopped last", func(t *testing.T) { migrateAfterRemoval(t, false) })
+}
+
+func migrateAfterRemoval(t *testing.T, isRemovedNodeStoppedFirst bool) {
+	var oldCallCount atomic.Int32
 	startNode := func(identity api.Identity) *apitest.Server {
-		return apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Identity: identity, Handle: apitest.CommitCall})
+		return apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Identity: identity, Handle: func(call txn.Call) {
+			if len(identity.RemovedAddresses) > 0 {
+				oldCallCount.Add(1)
+			}
+			apitest.CommitCall(call)
+		}})
 	}
 	removed := startNode(api.Identity{Name: "b", StandbyName: "b", ClusterID: "old"})
 	old := startNode(api.Identity{Name: "a", StandbyName: "a", ClusterID: "old", RemovedAddresses: []string{removed.Address}})
@@ -245,9 +256,13 @@ func TestClientFollowsAMigrationAfterTheRemovalOfAListedNode(t *testing.T) {
 	}
 	commitUntil("a commit through the node to remove", func() bool { return true })
 	target.Store(&old.Address)
-	removed.Stop()
-	commitUntil("the end of the removed endpoint", func() bool { return !slices.Contains(client.ListEndpointAddresses(c), removed.Address) })
+	commitUntil("a commit through the remaining node", func() bool { return oldCallCount.Load() > 0 })
+	if isRemovedNodeStoppedFirst {
+		removed.Stop()
+		commitUntil("the end of the removed endpoint", func() bool { return !slices.Contains(client.ListEndpointAddresses(c), removed.Address) })
+	}
 	target.Store(&migrated.Address)
 	old.Stop()
+	removed.Stop()
 	commitUntil("a commit in the new cluster", func() bool { return true })
 }

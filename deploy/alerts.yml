@@ -26,9 +26,9 @@ groups:
             * on (instance) (forestamp_group_serving or on (instance) forestamp_node_info)
             * on (instance) group_left (group) forestamp_node_info)
       - alert: ForestampGroupWithoutQuorum
-        # A group whose nodes are all down has no series, so the others are counted.
+        # A group whose nodes are all down has no series, so the others are counted. A node that is cut off may have an outdated count.
         expr: |
-          max(forestamp_cluster_groups)
+          max(forestamp_cluster_groups and on (instance) forestamp_cluster_epoch == scalar(max(forestamp_cluster_epoch)))
             - (count(group:forestamp_working_replicas:sum >= scalar(max(forestamp_majority_replicas))) or vector(0)) > 0
         for: 30s
         labels: {severity: critical}

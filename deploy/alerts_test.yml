@@ -41,6 +41,7 @@ tests:
       - {series: 'forestamp_voting{job="forestamp", instance="b2"}', values: '1+0x9 stale'}
       - {series: 'forestamp_decision_lag_seconds{job="forestamp", instance="b2"}', values: '0+0x9 stale'}
       - {series: 'forestamp_cluster_groups{job="forestamp", instance="a0"}', values: '2+0x39 stale'}
+      - {series: 'forestamp_cluster_epoch{job="forestamp", instance="a0"}', values: '1+0x39 stale'}
       - {series: 'forestamp_majority_replicas{job="forestamp", instance="a0"}', values: '2+0x39 stale'}
     promql_expr_test:
       - eval_time: 5m
@@ -58,10 +59,13 @@ tests:
       - eval_time: 50m
         expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
         exp_samples: [{labels: '{alertname="ForestampClusterDown"}', value: 1}]
-  # Groups of one replica. Group 2 is removed, but its node runs. Group 1 is down from minute 5.
+  # Groups of one replica. Group 2 is removed, but its node runs, and an isolated node has missed that. Group 1 is down from minute 5.
   - interval: 1m
     input_series:
       - {series: 'forestamp_cluster_groups{instance="a0"}', values: '2+0x10'}
+      - {series: 'forestamp_cluster_epoch{instance="a0"}', values: '9+0x10'}
+      - {series: 'forestamp_cluster_groups{instance="isolated"}', values: '3+0x10'}
+      - {series: 'forestamp_cluster_epoch{instance="isolated"}', values: '2+0x10'}
       - {series: 'forestamp_majority_replicas{instance="a0"}', values: '1+0x10'}
       - {series: 'forestamp_node_info{instance="a0", group="0"}', values: '1+0x10'}
       - {series: 'forestamp_voting{instance="a0"}', values: '1+0x10'}

@@ -4,7 +4,7 @@
 
 | Fault | Cause | Fix |
 | --- | --- | --- |
-| Without a majority, the banner said only "Unknown whether commits continue", although the node refused every call | The summary spoke of the whole cluster | It first says that nothing commits through this node, unless a node that it reaches hears a missing replica and so may relay |
+| Without a majority, the banner said only "Unknown whether commits continue", although the node refused every call | The summary spoke of the whole cluster | It first says that nothing commits through this node, unless a node that it reaches hears a missing node of any group, and so may relay. A first fix considered only the same group, and a model-run test committed through another |
 | A frozen cluster was green, with literal backticks | A freeze is no problem for `status`, and the text is that of the command | The banner is yellow, and commands are `code` elements with text nodes |
 | A long hash tag squeezed the other columns to one letter | Automatic table layout | Fixed layout |
 | A paused node showed as "signal timed out" | The browser's message | "no answer within 5 s" |

@@ -181,9 +181,6 @@ class RetryTest(unittest.IsolatedAsyncioTestCase):
         self.addAsyncCleanup(client.close)
         while not all(node.is_connected for node in client._router.nodes):
             await client.commit(WRITE)
-        await removed.server.stop(None)
-        while len(client._router.nodes) > 1:
-            await client.commit(WRITE)
         client._router._cluster.record_id(old.address, "new")
         self.assertTrue(client._router._cluster.accepts_id("new", is_unavailable=False))
 

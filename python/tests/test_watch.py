@@ -75,6 +75,40 @@ class WatchTest(unittest.TestCase):
             self.assertEqual(open_stream_count, 0)
             self.assertRaisesRegex(WatchError, "the client is closed", next, batches)
 
+    def test_close_ends_the_wait_for_a_silent_node_and_an_error_refers_to_no_call(self) -> None:
+        is_canceled = threading.Event()
+        expiry = grpc.RpcError()
+        expiry.code, expiry.details, expiry.trailing_metadata = lambda: grpc.StatusCode.OUT_OF_RANGE, lambda: "expired", lambda: ()
+
+        def wait_for_cancellation() -> None:
+            is_canceled.wait()
+            raise expiry
+
+        channel = mock.MagicMock()
+        channel.unary_stream()().configure_mock(initial_metadata=wait_for_cancellation, cancel=is_canceled.set)
+
+        async def read_until_closed() -> None:
+            closing = asyncio.get_running_loop().create_future()
+
+            def list_nodes() -> list[Any]:
+                if closing.done():
+                    raise WatchError("the client is closed")
+                return [mock.Mock(is_fallback=False)]
+
+            request = _watch.create_watch_request("token", [], 0, 0)
+            batch = asyncio.ensure_future(anext(_watch.stream_batches(request, 0, list_nodes, str, None, closing)))
+            await asyncio.sleep(0)
+            closing.set_result(None)
+            with self.assertRaisesRegex(WatchError, "closed"):
+                await asyncio.wait_for(batch, 60)
+            self.assertTrue(is_canceled.is_set())
+            with self.assertRaisesRegex(WatchError, "expired") as raised:
+                await anext(_watch.stream_batches(request, 0, lambda: [mock.Mock(is_fallback=False)], str, None))
+            self.assertIsNone(raised.exception.__context__)
+
+        with mock.patch.multiple(_watch, open_channel=lambda *_: channel, _MIN_SILENCE_TIMEOUT=3600):
+            asyncio.run(read_until_closed())
+
     def test_every_node_is_tried_although_their_order_rotates(self) -> None:
         nodes: list[Any] = [mock.Mock(address=address, is_fallback=False) for address in "ABC"]
         addresses: list[str] = []

@@ -69,8 +69,8 @@ func describeOutages(cluster *adminv1.ClusterStatus, stoppedGroups, unreachableG
 	if len(stoppedGroups) > 0 {
 		sentences = append(sentences, fmt.Sprintf("Commits have stopped for the keys of %s, of which %s reaches no working majority.", formatGroups(stoppedGroups), reporter))
 	}
-	if groups := slices.DeleteFunc(slices.Clone(unreachableGroups), func(group string) bool { return mayRelayCalls(cluster, group) }); len(groups) > 0 {
-		sentences = append(sentences, fmt.Sprintf("Nothing commits in %s through %s.", formatGroups(groups), reporter))
+	if len(unreachableGroups) > 0 && !mayRelayCalls(cluster) {
+		sentences = append(sentences, fmt.Sprintf("Nothing commits in %s through %s.", formatGroups(unreachableGroups), reporter))
 	}
 	if len(unreachableGroups) > 0 {
 		sentences = append(sentences, fmt.Sprintf("Unknown whether commits continue in %s through other nodes: a majority of the replicas is down, or %s is cut off from it.",
@@ -79,12 +79,12 @@ func describeOutages(cluster *adminv1.ClusterStatus, stoppedGroups, unreachableG
 	return strings.Join(sentences, " ")
 }
 
-// mayRelayCalls reports whether a node that the reporter reaches hears a replica of group that the reporter does not.
-func mayRelayCalls(cluster *adminv1.ClusterStatus, group string) bool {
+// mayRelayCalls reports whether a node that the reporter reaches hears one that the reporter does not. Any such path can carry a transaction.
+func mayRelayCalls(cluster *adminv1.ClusterStatus) bool {
 	return slices.ContainsFunc(cluster.Members, func(member *adminv1.Member) bool {
 		return slices.ContainsFunc(member.Status.GetLinks(), func(link *adminv1.Link) bool {
 			peer, _ := FindMember(cluster, link.Peer)
-			return link.Responsive && peer != nil && peer.Status == nil && strconv.Itoa(int(peer.Group)) == group
+			return link.Responsive && peer != nil && peer.Status == nil
 		})
 	})
 }

@@ -50,6 +50,10 @@ func TestSummaryStatesNoOutageOfAnUnreachableMajority(t *testing.T) {
 	cluster.Members[6].Status.Links = []*adminv1.Link{{Peer: cluster.Members[7].Name, Responsive: true}}
 	DiagnoseCluster(cluster)
 	require.Regexp(t, "^Unknown whether commits continue in group 1", cluster.Summary, "a relay may carry the calls of a0")
+
+	cluster.Members[4].Status, cluster.Members[6].Status.Links[0].Peer = nil, cluster.Members[4].Name
+	DiagnoseCluster(cluster)
+	require.Regexp(t, "^Unknown whether commits continue in group 1", cluster.Summary, "so may a path through another group")
 }
 
 func TestOverloadOfHealthyNodesIsAProblem(t *testing.T) {

@@ -42,6 +42,7 @@ class AsyncClient:
         self._options, self._router, self._retry_budget = options, Router(list(endpoints), options), Budget()
         self._large_call_router: Router | None = None
         self._is_closed = False
+        self._closing: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._watches: set[AsyncGenerator[WatchBatch, None]] = set()
         self._router.start_tasks()
         register_client(self)
@@ -55,11 +56,13 @@ class AsyncClient:
     async def close(self) -> None:
         """End all unfinished transactions and watches with an error, and close the connections."""
         self._is_closed = True
+        if not self._closing.done():
+            self._closing.set_result(None)
         routers = [router for router in (self._router, self._large_call_router) if router]
         for router in routers:
             router.connection_waiters.wake_all()
         for batches in list(self._watches):
-            if not batches.ag_running:  # A running one ends by itself.
+            if not batches.ag_running:  # _closing ends a running one.
                 await batches.aclose()
         await asyncio.gather(*(router.stop_tasks() for router in routers))
         grpc_users.discard(self)
@@ -182,7 +185,7 @@ class AsyncClient:
                 await batches.aclose()
 
         request = create_watch_request(after, key_patterns, split_index, split_count)
-        return iterate_until_closed(stream_batches(request, time.monotonic(), list_nodes, self._router.describe_connections, self._options.credentials))
+        return iterate_until_closed(stream_batches(request, time.monotonic(), list_nodes, self._router.describe_connections, self._options.credentials, self._closing))
 
     async def _run_call(self, call: Call) -> pb.CommitResponse | pb.Error:
         if (byte_count := call.request.ByteSize()) > _MAX_REQUEST_BYTES:

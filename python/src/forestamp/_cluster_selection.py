@@ -1,5 +1,7 @@
 """The rule that keeps a client in one cluster."""
 
+from collections.abc import Iterable
+
 
 class ClusterSelection:
     """The cluster changes only once no address has last led to it. If the addresses disagree before the first call, none is selected."""
@@ -8,19 +10,21 @@ class ClusterSelection:
         self.has_routed_call = False
         self._selected_id = ""
         self._reported_ids: dict[str, str] = {}
+        self._removed_ids: dict[str, str] = {}
 
     def record_id(self, address: str, cluster_id: str) -> None:
         if not cluster_id:  # The node has joined no cluster, or runs an earlier release.
             return
         self._reported_ids[address] = cluster_id
-        if len(set(self._reported_ids.values())) == 1:
-            self._selected_id = cluster_id
+        member_ids = {reported_id for other, reported_id in self._reported_ids.items() if self._removed_ids.get(other) != reported_id}
+        if len(ids := member_ids or set(self._reported_ids.values())) == 1:
+            self._selected_id = ids.pop()
         elif not self.has_routed_call:
             self._selected_id = ""
 
-    def forget_address(self, address: str) -> None:
-        """The last ID of a removed node would otherwise keep the client in that cluster for good."""
-        self._reported_ids.pop(address, None)
+    def record_removals(self, cluster_id: str, addresses: Iterable[str]) -> None:
+        """The address of a node that a cluster has removed keeps no client there."""
+        self._removed_ids.update(dict.fromkeys(addresses, cluster_id))
 
     def accepts_id(self, cluster_id: str, is_unavailable: bool) -> bool:
         """Without an ID, an available node runs an earlier release, and an unavailable one may join any cluster before a call arrives."""

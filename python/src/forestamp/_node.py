@@ -285,6 +285,7 @@ class Node:
     def _handle_message(self, message: pb.CommitStreamResponse, now: float) -> None:
         if message.HasField("node"):
             self.identity, self.is_first_connection_pending = message.node, False
+            self._cluster.record_removals(message.node.cluster_id, message.node.removed_addresses)
             if self.is_listed:
                 self._cluster.record_id(self.address, message.node.cluster_id)
         self._cluster.check_id(self.identity.cluster_id, message.unavailable)

@@ -108,7 +108,6 @@ class Router:
             if any(node.is_listed and node is not removed for node in self.nodes):
                 self.nodes.remove(removed)
                 self._connection_tasks.pop(removed).cancel()
-                self._cluster.forget_address(removed.address)
 
     def select_node(self, candidates: Iterable[Node], avoided: Sequence[Node] = ()) -> Node | None:
         """Return the best connected one of candidates, and start the monitor."""

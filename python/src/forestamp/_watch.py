@@ -95,9 +95,12 @@ def create_watch_request(after: str | datetime | None, key_patterns: Sequence[st
 
 async def stream_batches(
     request: pb.WatchRequest, called_at: float, list_nodes: Callable[[], list[Node]], describe_connections: Callable[[], str],
-    credentials: grpc.ChannelCredentials | None,
+    credentials: grpc.ChannelCredentials | None, closing: asyncio.Future[None] | None = None,
 ) -> AsyncGenerator[WatchBatch, None]:
-    """Follow the feed on the nodes of list_nodes. Without a start in request, it begins before called_at, a time of time.monotonic."""
+    """Follow the feed on the nodes of list_nodes. Without a start in request, it begins before called_at, a time of time.monotonic.
+
+    The result of closing interrupts the wait for a response, after which list_nodes must raise.
+    """
     failure_count, timeout, return_delay = 0, _MIN_SILENCE_TIMEOUT, _MIN_RETURN_DELAY
     connected_at, next_warning_at = time.monotonic(), 0.0
     indexes: dict[str, int] = {}  # The order of list_nodes rotates, possibly in step with failure_count.
@@ -105,8 +108,9 @@ async def stream_batches(
         cause, nodes = "", sorted(list_nodes(), key=lambda node: (node.is_fallback, indexes.setdefault(node.address, len(indexes))))
         if candidates := [node for node in nodes if node.is_usable()] or nodes:
             source, returns_at = candidates[failure_count % len(candidates)], time.monotonic() + return_delay
+            final_error: WatchError | None = None
             try:
-                async with contextlib.aclosing(_read_stream(request, source, credentials, timeout)) as batches:
+                async with contextlib.aclosing(_read_stream(request, source, credentials, timeout, closing)) as batches:
                     async for batch, accepted_at in batches:
                         if not request.WhichOneof("start") and (delay := accepted_at - called_at) > _START_MARGIN:
                             request.after_time_us = (batch.resolved_time - timedelta(seconds=delay) - UNIX_EPOCH) // timedelta(microseconds=1)
@@ -128,10 +132,13 @@ async def stream_batches(
                 cause = f"{source.address}: {error}"
             except grpc.RpcError as error:
                 if error.code() == grpc.StatusCode.OUT_OF_RANGE:
-                    raise TokenExpiredError(str(error.details()), _find_oldest_token(error)) from None
-                if error.code() in _FINAL_CODES:
-                    raise WatchError(str(error.details())) from None
+                    final_error = TokenExpiredError(str(error.details()), _find_oldest_token(error))
+                elif error.code() in _FINAL_CODES:
+                    final_error = WatchError(str(error.details()))
                 cause = f"{source.address}: {error.details()}"
+            if final_error:  # Within the handler it would refer to the gRPC call, which prevents a fork.
+                raise final_error
+            nodes = list_nodes()
             failure_count, connected_at = failure_count + 1, time.monotonic()
         elif time.monotonic() - connected_at >= _MIN_SILENCE_TIMEOUT:
             cause = f"no node is connected{describe_connections()}"
@@ -144,7 +151,7 @@ async def stream_batches(
 
 
 async def _read_stream(
-    request: pb.WatchRequest, source: Node, credentials: grpc.ChannelCredentials | None, timeout: float
+    request: pb.WatchRequest, source: Node, credentials: grpc.ChannelCredentials | None, timeout: float, closing: asyncio.Future[None] | None = None
 ) -> AsyncGenerator[tuple[WatchBatch, float], None]:
     """Yield each batch with the time by which request had arrived. The first is one response, and each later one all that have arrived."""
     loop, channel = asyncio.get_running_loop(), open_channel(source.address, source.target, credentials, {"grpc.max_receive_message_length": -1})
@@ -174,6 +181,11 @@ async def _read_stream(
             except (grpc.RpcError, ConnectionError) as error:
                 loop.call_soon_threadsafe(outcomes.put_nowait, error)
 
+    def interrupt_wait(_: object) -> None:
+        outcomes.put_nowait(ConnectionError("the client is closed"))
+
+    closing = closing or loop.create_future()
+    closing.add_done_callback(interrupt_wait)
     try:
         threading.Thread(target=read_responses, name="forestamp-watch", daemon=True).start()
         for batch_index in itertools.count():
@@ -195,6 +207,7 @@ async def _read_stream(
                 if not isinstance(outcome, (bytes, asyncio.TimeoutError)):
                     raise outcome
     finally:
+        closing.remove_done_callback(interrupt_wait)
         taken_byte_counts.put(None)
         if not sys.is_finalizing():  # A daemon thread may have stopped with the lock of call.
             call.cancel()
