@@ -197,12 +197,15 @@ A model-run review found the same assertions, on that narrower set-up.
 | `t.Skip` in each long test | Not chosen: over 200 tests would need one, and each new test with servers would lengthen the subset. |
 | `TestMain` names the tests that `-short` includes or excludes | Chosen. A package with servers includes a few tests, and fails if one of those names is gone. The others exclude their longest. CI runs all. |
 
+On 2 cores of a busy host, with an empty build cache, a first selection passed in 17 min 46 s and the final one in 15 min 45 s. Its longest packages were `storage` with 166 s and `backup` with 113 s.
+
 ## Retries that need a cause
 
 `RequireCommit` repeated every error for 2 minutes, and the tests of `topology` every failed command. Without any retry, a stall of the shared host fails a test, as it had done in CI.
 A commit now gets the five attempts of a default client. Further ones need a retryable error, and either a fault or a start since every node was last healthy, or a stall that the kernel has measured:
 30 ms of pressure, stolen time or a late timer within 100 ms. A command of `topology` and a round of lease requests are repeated only after such a stall.
 The nodes' own reports of stalls were not used, because a bug can cause those. On a host that is saturated throughout, every retryable error is still repeated, and logged.
+In one run of most packages with servers on 2 loaded cores, only one commit was repeated, after a start. The tests of `topology` repeated no command in six runs, so the strict rules found no bug.
 
 ## Tests that had become weaker since 6b63c96
 
