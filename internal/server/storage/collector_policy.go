@@ -81,6 +81,11 @@ type pinnedGarbage struct {
 func (e *engine) chooseVictims() (victims []*rows.File) {
 	totals, numberLimit := e.rows.GetTotals(), e.getVictimLimit()
 	sample := e.disk.MeasureSpace(e.directory)
+	spareBytes := -sample.GetShortage()
+	// A short view, such as one of scrubbing, delays the deletion of the last victims. Further copies must not cause a shortage meanwhile.
+	if spareBytes > 0 && e.rows.MeasureRetiredFiles(numberLimit) > spareBytes {
+		return nil
+	}
 	maxBytes, collectedBytes := e.getGarbageLimits(totals.LiveBytes, sample)
 	garbageBytes := totals.FinishedGarbageBytes
 	if pinned := e.pinnedGarbage.Load(); pinned != nil && pinned.numberLimit <= numberLimit {
@@ -101,7 +106,7 @@ func (e *engine) chooseVictims() (victims []*rows.File) {
 	})
 	// A collection that is behind frees the whole excess, unless its copies and the writes during it would cause a shortage of space.
 	maxCopiedBytes := int64(math.MaxInt64)
-	if spareBytes := -sample.GetShortage(); spareBytes > 0 {
+	if spareBytes > 0 {
 		maxCopiedBytes = spareBytes / 3
 	}
 	for freedBytes, copiedBytes := int64(0), int64(0); len(usages) > 0; usages = usages[1:] {

@@ -244,3 +244,24 @@ func TestLateCollectionLeavesSpaceForTheWritesDuringIt(t *testing.T) {
 	require.Positive(t, freedBytes)
 	require.Less(t, copiedBytes, int64(spareBytes/2))
 }
+
+func TestCollectionNearAShortageWaitsForTheDeletionOfTheLastVictims(t *testing.T) {
+	const rowCount = 4000
+	fileSystem, random := vfs.NewMem(), storagetest.NewRandom(1)
+	store := openTestStorage(t, newCollectingOptions(fileSystem)).Store
+	e := store.engine.Load()
+	waitUntil(e.hasCountedGarbage.Load)
+	overwriteRows(t, store, random.Perm(rowCount))
+	view := cutStore(t, store)
+	defer view.Close()
+	require.NoError(t, store.Flush())
+	collectAllFiles(t, store)
+	e.collectionMutex.Lock()
+	defer e.collectionMutex.Unlock()
+	overwriteRows(t, store, random.Perm(rowCount)[:rowCount/2])
+	fileSystem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 512 << 20, AvailBytes: uint64(space.Sample{TotalBytes: 512 << 20}.GetShortage() + 1<<20)})
+	require.Empty(t, e.chooseVictims())
+	view.Close()
+	require.NoError(t, e.rows.DeleteRetiredFiles())
+	require.NotEmpty(t, e.chooseVictims())
+}

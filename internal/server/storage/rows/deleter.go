@@ -26,6 +26,18 @@ func (r *Files) isPinned(file *File) bool {
 	return false
 }
 
+// MeasureRetiredFiles returns the size of the retired files from firstNumber on whose deletion has not begun.
+func (r *Files) MeasureRetiredFiles(firstNumber uint64) (byteCount int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for file := range r.retiredFiles {
+		if file.Number >= firstNumber {
+			byteCount += file.getBytes()
+		}
+	}
+	return byteCount
+}
+
 // DeleteRetiredFiles deletes the retired files that are not pinned. It needs no free space.
 func (r *Files) DeleteRetiredFiles() error {
 	_, err := r.deleteFiles(math.MaxInt64)
