@@ -13,6 +13,7 @@ All clients used one node. A busy gRPC client has its own connection and three c
 | 1,500 Go and 1,500 HTTP clients, 4,000 trades, 60 reads and 20 writes of 6 to 7 MiB, a bulk load and four watches | Full | 1,139 | 935 |
 
 All runs under "After" were in such a cgroup. With an empty index, these stayed within the budget before: 15,000 single gRPC calls, 4,000 scans beside a `deletePrefix`, and 350 snapshot reads of 7 MiB or over the limit.
+After the change, 60 concurrent snapshot reads of a cluster of 22 groups, half of them for 154 MiB each, took no node past 446.
 
 ## Causes
 
@@ -53,4 +54,4 @@ With a full index, a node takes about 6,300 connections of the 10,752 that it us
 ## Limits
 
 The bound is measured, not proved. Input from peers is not held back, and has only its own limits. Socket buffers count toward a cgroup of version 2, but not toward the budget; the runs used version 1.
-A snapshot transfer, 22 real groups and TLS were not part of any peak. [A budget of 128 MiB](bugs/medium_values_exceed_budget.md) is still exceeded.
+A snapshot transfer, several regions and TLS were not part of any peak. Nor was the outage of a group: the one run with a pause was before the change, and reached 974. [A budget of 128 MiB](bugs/medium_values_exceed_budget.md) is still exceeded.
