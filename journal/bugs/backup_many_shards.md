@@ -1,16 +1,21 @@
-# A backup of 2^20 shards is slow (partly open)
+# A backup of 2^20 shards was slow
 
-**Cause.** Each of a group's 64 requests rewrote the whole manifest twice, so the bytes written were quadratic in the shards. Besides, every shard costs a message
-from each of two replicas, a map of votes and 200 bytes of the manifest, even if it is empty.
+**Found by** a model-run test at the stated limits.
 
-**Fix of the first.** A manifest of over 16,384 shards is rewritten only once its new parts are as large as itself, or when it is complete. An interrupted command
-repeats those parts. One run of each, with one key, three servers and a loaded host:
+**Cause.** Each of a group's 64 requests rewrote the whole manifest twice, so the bytes written were quadratic in the shards. Besides, every shard cost a message
+from each of two replicas, a map of votes and 200 bytes of the manifest, even if it was empty.
+
+**Fix.** A manifest of over 16,384 shards is rewritten only once its new parts are as large as itself, or when it is complete. An interrupted command repeats those parts.
+A run of empty shards takes one message if the command asks for that, and empty shards share their votes. A backup of over 65,536 shards has format 4, whose manifest lists the empty ones in runs.
+
+One run of each, with one key, three servers and a loaded host. The last two rows ran one after the other.
 
 | | Duration | Written | Peak memory |
 | --- | --- | --- | --- |
 | Before | stopped after 200 s, about half done | 3.5 GB | 1.6 GB by then |
-| After | 110 s | 1.0 GB | 3.4 GB |
+| Fewer rewrites | 130 s | 1.0 GB | 2.6 GB |
+| Also runs and shared votes | 15 s | under 1 MB | 0.43 GB |
 
-**Open.** Runs of empty shards need one message and one entry, which changes the export protocol and the manifest's format.
+**Cost.** The fifth release refuses a backup of format 4. A shard with rows costs as much as before.
 
-**Tests.** `backup.TestBackupCopiesMoreShardsThanOneRequestCanList`. `admin.TestExportOfEmptyShardsTakesFewMessages` is expected to fail.
+**Tests.** `backup.TestBackupCopiesMoreShardsThanOneRequestCanList`, `TestManifestListsVeryManyEmptyShardsInRuns` and `admin.TestExportOfEmptyShardsTakesFewMessages`.

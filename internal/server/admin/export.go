@@ -90,6 +90,10 @@ type exporter struct {
 	sentAt  time.Time // Of the last message.
 	// hasher, if not nil, takes the rows in place of the stream.
 	hasher *ShardHasher
+	// rowCount counts the rows that were sent or hashed.
+	rowCount int
+	// emptyRun, if not nil, ends the latest shards, which are empty, and precedes the next message.
+	emptyRun *adminv1.ShardEnd
 }
 
 func (e *exporter) sendShards(ctx context.Context, view *storage.View, request *adminv1.HeldShards, owned cluster.ShardSet, isDisputed func(shard uint32) bool) error {
@@ -100,6 +104,7 @@ func (e *exporter) sendShards(ctx context.Context, view *storage.View, request *
 		if request.IsDigestOnly {
 			e.hasher = NewShardHasher()
 		}
+		previousRowCount := e.rowCount
 		if err := view.VisitShards(ctx, state.DataSpace, int(shard), int(shard)+1, e.sendRows); err != nil {
 			return err
 		}
@@ -107,17 +112,40 @@ func (e *exporter) sendShards(ctx context.Context, view *storage.View, request *
 		if request.IsDigestOnly {
 			end.Digest = e.hasher.GetDigest()
 		}
-		if err := e.sendMessage(&adminv1.ExportResponse{ShardEnd: end}); err != nil {
+		if request.AcceptsRepeats && e.rowCount == previousRowCount && !end.IsDisputed {
+			e.extendEmptyRun(end)
+		} else if err := e.sendMessage(&adminv1.ExportResponse{ShardEnd: end}); err != nil {
 			return err
 		}
 	}
-	if request.IsDigestOnly {
-		return nil
+	if err := e.sendEmptyRun(); err != nil || request.IsDigestOnly {
+		return err
 	}
 	return e.sendAppliedRequests(ctx, view)
 }
 
+func (e *exporter) extendEmptyRun(end *adminv1.ShardEnd) {
+	if e.emptyRun == nil {
+		e.emptyRun = end
+	} else {
+		e.emptyRun.RepeatCount++
+	}
+	e.reportProgress()
+}
+
+func (e *exporter) sendEmptyRun() error {
+	if e.emptyRun == nil {
+		return nil
+	}
+	response := &adminv1.ExportResponse{ShardEnd: e.emptyRun}
+	e.emptyRun = nil
+	return e.stream.Send(response)
+}
+
 func (e *exporter) sendMessage(response *adminv1.ExportResponse) error {
+	if err := e.sendEmptyRun(); err != nil {
+		return err
+	}
 	e.sentAt = time.Now()
 	return e.stream.Send(response)
 }
@@ -134,6 +162,7 @@ func (e *exporter) sendRows(rows []txn.Row) error {
 	if rows = slices.DeleteFunc(rows, func(row txn.Row) bool { return topology.IsSystemKey(row.Key) }); len(rows) == 0 {
 		return nil
 	}
+	e.rowCount += len(rows)
 	byteCount := 0
 	for _, row := range rows {
 		byteCount += len(row.Key) + len(row.Value)

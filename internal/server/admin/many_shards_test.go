@@ -1,13 +1,11 @@
 package admin
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/server/storage"
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
@@ -29,16 +27,20 @@ func TestExportOfEmptyShardsTakesFewMessages(t *testing.T) {
 	service, stream := NewService(manyShardsBackend{mismatchBackend{store: disk.Store}}), new(recordingStream)
 	_, err = service.HoldCut(t.Context(), &adminv1.HoldCutRequest{Slot: 2, LeaseS: 3600, IsNew: true})
 	require.NoError(t, err)
-	held := new(adminv1.HeldShards)
+	held := &adminv1.HeldShards{AcceptsRepeats: true}
 	for shard := range uint32(requestShardCount) {
 		held.Shards = append(held.Shards, shard)
 	}
 	require.NoError(t, service.Export(&adminv1.ExportRequest{Slot: 2, HeldShards: held}, stream))
 	_, err = service.HoldCut(t.Context(), &adminv1.HoldCutRequest{Slot: 2})
 	require.NoError(t, err)
-	var violation error
-	if len(stream.responses) > requestShardCount/16 {
-		violation = fmt.Errorf("%d empty shards take %d messages", requestShardCount, len(stream.responses))
+	require.Less(t, len(stream.responses), requestShardCount/16)
+	var nextShard uint32
+	for _, response := range stream.responses {
+		if end := response.ShardEnd; end != nil {
+			require.Equal(t, nextShard, end.Shard)
+			nextShard += 1 + end.RepeatCount
+		}
 	}
-	knownbug.ExpectFailure(t, "backup_many_shards", violation)
+	require.EqualValues(t, requestShardCount, nextShard)
 }

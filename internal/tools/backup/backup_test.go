@@ -188,7 +188,7 @@ func TestReadManifestRejectsInvalidFiles(t *testing.T) {
 	_, err := backup.ReadManifest(t.Context(), directory)
 	require.ErrorContains(t, err, "is not a complete backup")
 	for contents, expected := range map[string]string{
-		`{"version": 4}`: "format version 4, expected 1 to 3",
+		`{"version": 5}`: "format version 5, expected 1 to 4",
 		`{"version": 1, "group_count": 2, "groups": [{}]}`: "lists 1 groups, but group_count is 2",
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "manifest.json"), []byte(contents), 0o600))

@@ -50,6 +50,9 @@ type groupCopier struct {
 	manifest *Manifest
 	group    *Group // The only one of manifest.
 	votes    map[uint32]digestVotes
+	// emptyVotes holds the distinct votes that have only emptyDigest. nextVotes is scratch.
+	emptyVotes []digestVotes
+	nextVotes  digestVotes
 	// progressCount counts the finished parts and the received digests.
 	progressCount int
 	// unsavedPartBytes is the size of the parts that the manifest file does not list yet.
@@ -231,9 +234,11 @@ func (g *groupCopier) copyFromReplica(ctx context.Context, source *adminv1.Membe
 // Without any shard there is still one, for the applied requests.
 func (g *groupCopier) exportShards(ctx context.Context, replica *adminv1.Member, shards []uint32, isDigestOnly bool, consume func([]uint32, batchReceiver) error) error {
 	for {
-		held := &adminv1.HeldShards{Shards: shards[:min(len(shards), maxExportShardCount)], IsDigestOnly: isDigestOnly}
+		held := &adminv1.HeldShards{Shards: shards[:min(len(shards), maxExportShardCount)], IsDigestOnly: isDigestOnly, AcceptsRepeats: true}
 		request := &adminv1.ExportRequest{Slot: uint64(g.manifest.Slot), BytesPerS: g.options.BytesPerSecond, HeldShards: held}
-		err := g.runExport(ctx, replica, request, func(receiveBatch batchReceiver) error { return consume(held.Shards, receiveBatch) })
+		err := g.runExport(ctx, replica, request, func(receiveBatch batchReceiver) error {
+			return consume(held.Shards, expandRepeats(held.Shards, receiveBatch))
+		})
 		if shards = shards[len(held.Shards):]; err != nil || len(shards) == 0 {
 			return err
 		}

@@ -118,7 +118,7 @@ func (c *Cluster) openGroups(ctx context.Context, directory string, options Opti
 	}
 	for _, group := range groups {
 		m := &Manifest{
-			Version: formatVersion, ClusterID: c.Status.ClusterId, Slot: slot, ClusterTime: time.Unix(0, int64(slot.GetEndTime())).UTC(),
+			Version: getFormatVersion(int(c.Status.ShardCount)), ClusterID: c.Status.ClusterId, Slot: slot, ClusterTime: time.Unix(0, int64(slot.GetEndTime())).UTC(),
 			GroupCount: groupCount, ShardCount: int(c.Status.ShardCount), ReplicaCount: len(c.Status.Regions), Groups: []Group{{Index: group}},
 		}
 		if index := slices.IndexFunc(stored, func(m *Manifest) bool { return m.Groups[0].Index == group }); index >= 0 {
@@ -141,7 +141,7 @@ func (c *Cluster) findSlot(ctx context.Context, directory string, stored []*Mani
 	switch {
 	case len(stored) > 0:
 		m := stored[0]
-		if m.Version != formatVersion || m.ClusterID != c.Status.ClusterId || m.Slot != cmp.Or(options.Slot, m.Slot) {
+		if m.Version != getFormatVersion(m.ShardCount) || m.ClusterID != c.Status.ClusterId || m.Slot != cmp.Or(options.Slot, m.Slot) {
 			return 0, fmt.Errorf("directory %s is not empty: it holds another backup, of cluster %s at slot %d", directory, m.ClusterID, m.Slot)
 		}
 		if options.Slot == 0 && slices.ContainsFunc(stored, func(m *Manifest) bool { return !m.IsUndivided }) {

@@ -49,10 +49,12 @@ func (g *groupCopier) findCopiedDifferences(ctx context.Context, replicas []*adm
 			hasCopy[status.Name] = true
 		}
 	}
+	unconfirmed := slices.Clone(g.shards)
 	listUnconfirmedShards := func() []uint32 {
-		return slices.DeleteFunc(slices.Clone(g.shards), func(number uint32) bool {
-			return len(slices.DeleteFunc(g.votes[number].listVoters(g.group.Shards[number].Digest), func(node string) bool { return hasCopy[node] })) >= 2
+		unconfirmed = slices.DeleteFunc(unconfirmed, func(number uint32) bool {
+			return g.votes[number].countVoters(g.group.Shards[number].Digest, hasCopy) >= 2
 		})
+		return slices.Clone(unconfirmed)
 	}
 	_ = g.collectDigests(ctx, replicas, listUnconfirmedShards) // Without a further digest, no difference can be found.
 	return slices.DeleteFunc(listUnconfirmedShards(), func(number uint32) bool {

@@ -23,9 +23,19 @@ import (
 )
 
 const (
-	formatVersion    = 3
+	// Format 4 adds Group.EmptyShards. Only a backup of over maxListedShardCount shards has it, so that earlier releases read all others.
+	maxFormatVersion, maxListedShardCount = 4, 1 << 16
+
 	manifestFileName = "manifest.json"
 )
+
+// getFormatVersion returns that of a new backup.
+func getFormatVersion(shardCount int) int {
+	if shardCount > maxListedShardCount {
+		return maxFormatVersion
+	}
+	return 3
+}
 
 // groupManifestName matches the manifest of a single group, which records the progress or the result of its copy.
 var groupManifestName = regexp.MustCompile(`^group-\d+(\.final)?\.json$`)
@@ -62,6 +72,8 @@ type Group struct {
 	Parts []Part `json:"parts"`
 	// Shards describes the shards that the parts hold, empty ones included, by their number. It is absent before format 3.
 	Shards map[uint32]Shard `json:"shards,omitempty"`
+	// EmptyShards replaces those elements of Shards in a file of format 4. It is nil in memory.
+	EmptyShards []ShardRun `json:"empty_shards,omitempty"`
 	// NextShard is the cluster's shard count in a complete group of format 2, and 0 in other formats.
 	NextShard uint32 `json:"next_shard,omitempty"`
 	// IsComplete is set while the parts hold all shards of the group, verified or not.
@@ -189,10 +201,18 @@ func (m *Manifest) CountShards() (shardCount int) {
 }
 
 func (m *Manifest) writeFile(ctx context.Context, path string) error {
-	if err := m.updateChecksum(); err != nil {
+	stored := *m
+	if m.Version == maxFormatVersion {
+		stored.Groups = nil
+		for _, group := range m.Groups {
+			stored.Groups = append(stored.Groups, group.compressShards())
+		}
+	}
+	if err := stored.updateChecksum(); err != nil {
 		return err
 	}
-	data, err := json.MarshalIndent(m, "", "  ")
+	m.Checksum = stored.Checksum
+	data, err := json.MarshalIndent(&stored, "", "  ")
 	if err != nil {
 		return err
 	}
@@ -208,12 +228,16 @@ func readManifestFile(ctx context.Context, path string) (*Manifest, error) {
 	switch err := json.Unmarshal(data, m); {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", path, err)
-	case m.Version < 1 || m.Version > formatVersion:
-		return nil, fmt.Errorf("%s has format version %d, expected 1 to %d", path, m.Version, formatVersion)
+	case m.Version < 1 || m.Version > maxFormatVersion:
+		return nil, fmt.Errorf("%s has format version %d, expected 1 to %d", path, m.Version, maxFormatVersion)
 	case m.GroupCount < 1 || m.GroupCount > topology.MaxNodeCount || len(m.Groups) != m.GroupCount && (len(m.Groups) != 1 || filepath.Base(path) == manifestFileName):
 		return nil, fmt.Errorf("%s lists %d groups, but group_count is %d", path, len(m.Groups), m.GroupCount)
 	}
-	if err := cmp.Or(m.checkIntegrity(data), m.checkShardCoverage()); err != nil {
+	err = m.checkIntegrity(data)
+	for index := 0; index < len(m.Groups) && err == nil; index++ {
+		err = m.Groups[index].expandShards(m.ShardCount)
+	}
+	if err := cmp.Or(err, m.checkShardCoverage()); err != nil {
 		return nil, fmt.Errorf("%s is corrupt: %w", path, err)
 	}
 	if err := admin.CheckRequestSet(m.AppliedRequests); err != nil {

@@ -103,7 +103,9 @@ func (g *groupCopier) copyShard(node string, number uint32, receiveBatch batchRe
 		if err != nil {
 			return shard, describeEarlyEnd(node, err)
 		} else if batch.ShardEnd != nil {
-			shard.Digest = hex.EncodeToString(hasher.GetDigest())
+			if shard.Digest = emptyDigest; shard.RowCount > 0 {
+				shard.Digest = hex.EncodeToString(hasher.GetDigest())
+			}
 			return shard, g.acceptShardEnd(node, number, batch.ShardEnd)
 		}
 		for _, message := range batch.Rows {

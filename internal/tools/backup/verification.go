@@ -12,7 +12,7 @@ import (
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
-// digestVotes holds each replica's digest of one shard at the cut, by node name.
+// digestVotes holds each replica's digest of one shard at the cut, by node name. Empty shards share theirs, so only setVote changes one.
 type digestVotes map[string]string
 
 // listVoters returns the replicas that have digest, in ascending order.
@@ -20,13 +20,23 @@ func (v digestVotes) listVoters(digest string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(v)), func(node string) bool { return v[node] != digest })
 }
 
+// countVoters returns the number of replicas that have digest, other than those in isExcluded.
+func (v digestVotes) countVoters(digest string, isExcluded map[string]bool) (count int) {
+	for node, vote := range v {
+		if vote == digest && !isExcluded[node] {
+			count++
+		}
+	}
+	return count
+}
+
 // findWinner returns the digest that at least two replicas have, and more than have any other, or "".
 func (v digestVotes) findWinner() (winner string) {
 	maxCount := 1
-	for _, digest := range slices.Compact(slices.Sorted(maps.Values(v))) {
-		if count := len(v.listVoters(digest)); count > maxCount {
+	for _, digest := range v {
+		if count := v.countVoters(digest, nil); count > maxCount {
 			winner, maxCount = digest, count
-		} else if count == maxCount {
+		} else if count == maxCount && digest != winner {
 			winner = ""
 		}
 	}
@@ -47,21 +57,40 @@ func (g *groupCopier) getPart(shard Shard) Part {
 func (g *groupCopier) loadVotes() {
 	g.votes = map[uint32]digestVotes{}
 	for _, number := range g.shards {
-		g.votes[number] = digestVotes{}
 		if shard, isCopied := g.group.Shards[number]; isCopied {
-			if g.votes[number][g.getPart(shard).Node] = shard.Digest; shard.VerifiedBy != "" {
-				g.votes[number][shard.VerifiedBy] = shard.Digest
+			if g.setVote(number, g.getPart(shard).Node, shard.Digest); shard.VerifiedBy != "" {
+				g.setVote(number, shard.VerifiedBy, shard.Digest)
 			}
 		}
 	}
 }
 
+// setVote returns the votes of shard number, after it has replaced that of node by digest.
+func (g *groupCopier) setVote(number uint32, node, digest string) digestVotes {
+	if g.nextVotes == nil {
+		g.nextVotes = digestVotes{}
+	}
+	clear(g.nextVotes)
+	maps.Copy(g.nextVotes, g.votes[number])
+	g.nextVotes[node] = digest
+	var votes digestVotes
+	if g.nextVotes.countVoters(emptyDigest, nil) < len(g.nextVotes) {
+		votes = maps.Clone(g.nextVotes)
+	} else if index := slices.IndexFunc(g.emptyVotes, func(other digestVotes) bool { return maps.Equal(other, g.nextVotes) }); index >= 0 {
+		votes = g.emptyVotes[index]
+	} else {
+		votes = maps.Clone(g.nextVotes)
+		g.emptyVotes = append(g.emptyVotes, votes)
+	}
+	g.votes[number] = votes
+	return votes
+}
+
 // addVote marks a copied shard as verified if all its votes are equal. Otherwise every replica is asked before resolveDifferences decides.
 func (g *groupCopier) addVote(number uint32, node, digest string) {
-	votes := g.votes[number]
-	votes[node] = digest
+	votes := g.setVote(number, node, digest)
 	g.progressCount++
-	if shard, isCopied := g.group.Shards[number]; isCopied && len(votes.listVoters(shard.Digest)) == len(votes) {
+	if shard, isCopied := g.group.Shards[number]; isCopied && votes.countVoters(shard.Digest, nil) == len(votes) {
 		g.markVerified(number)
 	}
 }
@@ -69,9 +98,9 @@ func (g *groupCopier) addVote(number uint32, node, digest string) {
 // markVerified names a second replica that has the digest of the copied shard, if there is one.
 func (g *groupCopier) markVerified(number uint32) {
 	shard := g.group.Shards[number]
-	for _, node := range g.votes[number].listVoters(shard.Digest) {
-		if node != g.getPart(shard).Node {
-			shard.VerifiedBy = node
+	for node, digest := range g.votes[number] {
+		if digest == shard.Digest && node != g.getPart(shard).Node {
+			shard.VerifiedBy = max(shard.VerifiedBy, node)
 		}
 	}
 	g.group.Shards[number] = shard

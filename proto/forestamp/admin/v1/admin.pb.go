@@ -2988,9 +2988,11 @@ type HeldShards struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// The replica sends ShardEnd.digest in place of the rows, and no applied_requests.
-	IsDigestOnly  bool `protobuf:"varint,2,opt,name=is_digest_only,json=isDigestOnly,proto3" json:"is_digest_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDigestOnly bool `protobuf:"varint,2,opt,name=is_digest_only,json=isDigestOnly,proto3" json:"is_digest_only,omitempty"`
+	// The replica may use ShardEnd.repeat_count.
+	AcceptsRepeats bool `protobuf:"varint,3,opt,name=accepts_repeats,json=acceptsRepeats,proto3" json:"accepts_repeats,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeldShards) Reset() {
@@ -3033,6 +3035,13 @@ func (x *HeldShards) GetShards() []uint32 {
 func (x *HeldShards) GetIsDigestOnly() bool {
 	if x != nil {
 		return x.IsDigestOnly
+	}
+	return false
+}
+
+func (x *HeldShards) GetAcceptsRepeats() bool {
+	if x != nil {
+		return x.AcceptsRepeats
 	}
 	return false
 }
@@ -3178,7 +3187,9 @@ type ShardEnd struct {
 	// lengths of its key and value (4 bytes each), all big-endian, and then the key and the value.
 	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	// At some time since it took the cut, the replica has known a mismatch of this shard without a majority.
-	IsDisputed    bool `protobuf:"varint,3,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
+	IsDisputed bool `protobuf:"varint,3,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
+	// The shard is empty. This many of the next shards of the request are too, and have no message of their own.
+	RepeatCount   uint32 `protobuf:"varint,4,opt,name=repeat_count,json=repeatCount,proto3" json:"repeat_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3232,6 +3243,13 @@ func (x *ShardEnd) GetIsDisputed() bool {
 		return x.IsDisputed
 	}
 	return false
+}
+
+func (x *ShardEnd) GetRepeatCount() uint32 {
+	if x != nil {
+		return x.RepeatCount
+	}
+	return 0
 }
 
 type ExpireRequestsRequest struct {
@@ -3752,11 +3770,12 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x06is_new\x18\x03 \x01(\bR\x05isNew\x12!\n" +
 	"\flists_shards\x18\x04 \x01(\bR\vlistsShards\"4\n" +
 	"\x0fHoldCutResponse\x12!\n" +
-	"\fowned_shards\x18\x01 \x01(\fR\vownedShards\"J\n" +
+	"\fowned_shards\x18\x01 \x01(\fR\vownedShards\"s\n" +
 	"\n" +
 	"HeldShards\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12$\n" +
-	"\x0eis_digest_only\x18\x02 \x01(\bR\fisDigestOnly\"\xbe\x01\n" +
+	"\x0eis_digest_only\x18\x02 \x01(\bR\fisDigestOnly\x12'\n" +
+	"\x0faccepts_repeats\x18\x03 \x01(\bR\x0eacceptsRepeats\"\xbe\x01\n" +
 	"\rExportRequest\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12\x1e\n" +
 	"\vbytes_per_s\x18\x03 \x01(\x04R\tbytesPerS\x12?\n" +
@@ -3766,12 +3785,13 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eExportResponse\x12+\n" +
 	"\x04rows\x18\x01 \x03(\v2\x17.forestamp.admin.v1.RowR\x04rows\x12I\n" +
 	"\x10applied_requests\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\x0fappliedRequests\x129\n" +
-	"\tshard_end\x18\x06 \x01(\v2\x1c.forestamp.admin.v1.ShardEndR\bshardEndJ\x04\b\x03\x10\x06\"Y\n" +
+	"\tshard_end\x18\x06 \x01(\v2\x1c.forestamp.admin.v1.ShardEndR\bshardEndJ\x04\b\x03\x10\x06\"|\n" +
 	"\bShardEnd\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vis_disputed\x18\x03 \x01(\bR\n" +
-	"isDisputed\"r\n" +
+	"isDisputed\x12!\n" +
+	"\frepeat_count\x18\x04 \x01(\rR\vrepeatCount\"r\n" +
 	"\x15ExpireRequestsRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12:\n" +
