@@ -2,7 +2,7 @@
 
 **Problem.** The limits on the heap's users [add up to more than the heap](memory.md#one-table-of-limits), and several users had none. No test had exceeded the default budget, so the first step was to try.
 
-The figures are the peak resident MiB of single runs of 8 to 14 s, with a budget of 1,024. Nodes and clients shared three cores of a loaded host, so the counts of completed calls mean little.
+The figures are the peak resident MiB of single runs of mostly 8 to 14 s, with a budget of 1,024. Nodes and clients shared three cores of a loaded host, so the counts of completed calls mean little.
 All clients used one node. A busy gRPC client has its own connection and three calls that each get and put 40 KB. A full point index has 27 million keys and takes 273 MiB.
 
 | Load | Point index | Before | After |
@@ -11,6 +11,7 @@ All clients used one node. A busy gRPC client has its own connection and three c
 | The same, in a cgroup of 1,024 MiB | Full | Killed | 949, 947 |
 | 10,000 HTTP clients with puts of 11 KB | Full | 1,003 | 924 |
 | 1,500 Go and 1,500 HTTP clients, 4,000 trades, 60 reads and 20 writes of 6 to 7 MiB, a bulk load and four watches | Full | 1,139 | 935 |
+| The like with 4,000 gRPC clients, 2,000 HTTP clients and 20,000 trades, for 28 s; one of two groups is paused for 12 s | Empty | Not run | 915 |
 
 All runs under "After" were in such a cgroup. With an empty index, these stayed within the budget before: 15,000 single gRPC calls, 4,000 scans beside a `deletePrefix`, and 350 snapshot reads of 7 MiB or over the limit.
 After the change, 60 concurrent snapshot reads of a cluster of 22 groups, half of them for 154 MiB each, took no node past 446.
@@ -54,4 +55,4 @@ With a full index, a node takes about 6,300 connections of the 10,752 that it us
 ## Limits
 
 The bound is measured, not proved. Input from peers is not held back, and has only its own limits. Socket buffers count toward a cgroup of version 2, but not toward the budget; the runs used version 1.
-A snapshot transfer, several regions and TLS were not part of any peak. Nor was the outage of a group: the one run with a pause was before the change, and reached 974. [A budget of 128 MiB](bugs/medium_values_exceed_budget.md) is still exceeded.
+A snapshot transfer, several regions and TLS were not part of any peak. [A budget of 128 MiB](bugs/medium_values_exceed_budget.md) is still exceeded.
