@@ -13,6 +13,7 @@ import (
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -98,4 +99,30 @@ func TestListingOfLargeResultsEndsItsPageEarly(t *testing.T) {
 	second, err := opened.Store.ListKeys(&request)
 	require.NoError(t, err)
 	require.Len(t, append(first.Keys, second.Keys...), resultCount)
+}
+
+// Two pages of ascending keys are written, and so mirrored, while a move copies one.
+func TestListingEndsWhileAPartitionGainsKeys(t *testing.T) {
+	const pageKeyCount, maxPageCount = 10, 20
+	opened, err := storage.Open(t.TempDir(), storage.Options{ShardCount: 1, FlushInterval: time.Hour})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, opened.Close()) }()
+	request := placement.KeyRequest{ResolvedSlot: 1, Shards: []int{0}, MaxCount: pageKeyCount}
+	for slot := state.Slot(1); slot == 1 || request.Start != "" && slot <= maxPageCount; slot++ {
+		batch := state.WriteBatch{AppliedSlot: slot}
+		for index := range 2 * pageKeyCount {
+			batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprintf("{outbox}/%03d/%03d", slot, index), Value: []byte("value"), Version: uint64(slot) << txn.VersionIndexBits})
+		}
+		_, err := opened.Store.Apply(&batch)
+		require.NoError(t, err)
+		require.NoError(t, opened.Store.Flush())
+		page, err := opened.Store.ListKeys(&request)
+		require.NoError(t, err)
+		request.Start = page.Next
+	}
+	var violation error
+	if request.Start != "" {
+		violation = fmt.Errorf("the listing of %d rows has not ended after %d pages", 2*pageKeyCount, maxPageCount)
+	}
+	knownbug.ExpectFailure(t, "move_follows_appended_keys", violation)
 }
