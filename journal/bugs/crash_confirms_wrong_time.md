@@ -8,10 +8,13 @@
 
 **Fix.** A region's verdict is unknown if its missing or inactive nodes could decide it. From version 6, heartbeats carry the verdict to the other regions, and a node without one of its own takes theirs. If none has one, its last verdict holds.
 
+**What failed.** A model-run test of the first fix found two bugs. A group with one wrong clock, one correct and one down still counted as agreeing. And the single wrong clock of a group's last node became a verdict,
+which spread and outlasted that node. Each node now also says whether its own group agrees, contradicts or cannot tell. A single clock refuses conditions only in its region, and only while it is heard.
+
 **Not chosen.** Counting a missing node as a contradiction would refuse these conditions in a region whenever one of its two nodes restarts.
 
 **What remains.** A node that has never heard enough other groups since its start trusts its own group. That takes wrong clocks on most of group 0, and half of the groups down in every region; before version 6, in its own region.
 
 **Cost.** One byte per heartbeat. A refusal outlasts the correction of the clocks while half of the groups are down.
 
-**Tests.** `clock.TestMissingGroupsDoNotConfirmTheWrongClocksOfGroup0` and `simulation.TestMissingNodesOfTheGroupThatContradictsClusterTimeDoNotConfirmIt`.
+**Tests.** `clock.TestMissingGroupsDoNotConfirmTheWrongClocksOfGroup0`, the two tests after it, and `simulation.TestMissingNodesOfTheGroupThatContradictsClusterTimeDoNotConfirmIt`.

@@ -23,15 +23,15 @@ type ClockSample struct {
 	// two monotonic clocks, of heartbeats from the receiver's boot PeerBoot.
 	PeerBoot   uint64
 	MinTransit time.Duration
-	// GroupsVerdict is what the other groups' nodes in the sender's region say. It needs Version6.
+	// GroupsVerdict is, to another group, that of the sender's group alone. Within the group, it is that of all groups as the sender's region knows them.
 	GroupsVerdict GroupsVerdict
 }
 
-// GroupsVerdict says whether the wall clocks of half of the groups contradict cluster time. A higher value prevails.
+// GroupsVerdict says whether wall clocks contradict cluster time. A higher value prevails. It is 0 before Version6.
 type GroupsVerdict uint8
 
 const (
-	GroupsUnknown GroupsVerdict = iota // The groups that are not heard would decide it.
+	GroupsUnknown GroupsVerdict = iota + 1 // The missing clocks would decide it.
 	GroupsAgree
 	GroupsContradict
 )

@@ -204,7 +204,7 @@ func (c *Clock) NewSample(peer topology.NodeID) wire.ClockSample {
 	if isGroupPeer && isValidWall(c.wall) {
 		sample.Wall = c.wall
 	} else if !isGroupPeer {
-		sample.Wall = c.findContradictingWall()
+		sample.Wall, sample.GroupsVerdict = c.findContradictingWall(), c.getGroupVerdict()
 	}
 	if isGroupPeer && c.base.started {
 		sample.Base, sample.Settled = c.now+c.base.offset, c.base.settled

@@ -12,6 +12,8 @@ const (
 	transitWindow = 2 * time.Second
 	// maxRoundTrip bounds the error of an offset estimate to half its value.
 	maxRoundTrip = 2 * time.Second
+	// minSteadyRoundTrip allows for the drift of correct clocks, and for a small step of one.
+	minSteadyRoundTrip = -50 * time.Millisecond
 )
 
 // link holds the measurements of the path to and from one peer.
@@ -46,6 +48,12 @@ func (l *link) getMinTransit() time.Duration { return min(l.minTransit[0], l.min
 func (l *link) getRoundTrip(boot uint64) (time.Duration, bool) {
 	roundTrip := l.getMinTransit() + l.last.MinTransit
 	return max(roundTrip, 0), l.last.PeerBoot == boot && roundTrip.Abs() < maxRoundTrip
+}
+
+// hasSteadyOffset reports whether getOffset is accurate. If the two monotonic clocks diverge, the
+// minimum of one direction is outdated, which lowers the round trip by twice the error of the offset.
+func (l *link) hasSteadyOffset() bool {
+	return l.getMinTransit()+l.last.MinTransit >= minSteadyRoundTrip
 }
 
 // getOffset returns a clock reading of the peer's latest sample minus the local

@@ -1,7 +1,6 @@
 package clock
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -10,14 +9,18 @@ import (
 // MaxWallDistance is the distance from cluster time up to which a wall clock confirms it.
 const MaxWallDistance = maxSlewError
 
+// recentSampleAge excludes a silent peer from a majority that needs none. Its offset advances with this node's oscillator, and so would confirm that.
+const recentSampleAge = 400 * time.Millisecond
+
 // wallCheck compares cluster time with the wall clocks. Cluster time must go on whatever those read, so it can be wrong.
 type wallCheck struct {
 	// low and high bound the offset of the group's median wall clock, if hasBounds.
 	low, high              time.Duration
 	hasBounds, hasMajority bool
-	// isDisputedByGroups is set if the wall clocks of half of the groups contradict cluster time.
-	isDisputedByGroups bool
-	// regionVerdict is the part of that which this node hears in its region, of activeGroupCount groups.
+	// isDisputedByGroups is set if the wall clocks of half of the groups contradict cluster time. It holds until they are known to agree.
+	// isSuspectedByGroups also counts the single clocks of groups without a verdict, and holds only while those are heard.
+	isDisputedByGroups, isSuspectedByGroups bool
+	// regionVerdict is what this node hears in its region, of activeGroupCount groups.
 	regionVerdict    wire.GroupsVerdict
 	activeGroupCount int
 	// isConfirmed is the last verdict of the own group, and confirmedLead is cluster time minus the own wall clock at that time.
@@ -27,35 +30,72 @@ type wallCheck struct {
 	staleUntil time.Duration
 }
 
-// measureWalls follows a new measurement of the group, and the resulting target.
-func (c *Clock) measureWalls(group *groupOffsets) {
-	w := &c.wallCheck
-	w.low, w.high, w.hasBounds = group.walls.getMedianBounds(group.majority)
-	w.hasMajority = group.replicaCount >= group.majority
-	heardCount, contradictingCount, peerVerdict := 1, 0, wire.GroupsUnknown
-	for peer, l := range c.links {
-		switch {
-		case c.now-l.receivedAt >= sampleTimeout || l.isClockIgnored:
-		case c.layout.GetGroup(peer) == c.layout.GetGroup(c.self):
-			peerVerdict = max(peerVerdict, l.last.GroupsVerdict)
-		default: // Its delay is that within a region.
-			if heardCount++; l.last.Wall != 0 && (l.last.Wall-l.receivedAt-c.targetOffset).Abs() > MaxWallDistance {
-				contradictingCount++
+// listSteadyWalls returns the offsets of the group's wall clocks that may confirm cluster time, and the count of replicas whose samples are under maxAge old.
+func (c *Clock) listSteadyWalls(maxAge time.Duration) (walls offsetSet, replicaCount int) {
+	if isValidWall(c.wall) {
+		walls.insertOffset(c.wall - c.now)
+	}
+	for region := range c.layout.RegionCount {
+		if l := c.getMeasuredLink(c.layout.GetNode(region, c.layout.GetGroup(c.self))); l != nil && c.now-l.receivedAt < maxAge {
+			if replicaCount++; l.hasSteadyOffset() {
+				walls.insertReading(l, l.last.Wall)
 			}
 		}
 	}
-	switch groupCount := max(w.activeGroupCount, heardCount); {
-	case 2*contradictingCount >= heardCount:
+	return walls, replicaCount + 1
+}
+
+// measureWalls follows a new measurement of the group, and the resulting target.
+func (c *Clock) measureWalls(group *groupOffsets) {
+	w := &c.wallCheck
+	walls, replicaCount := c.listSteadyWalls(recentSampleAge)
+	if replicaCount < group.majority {
+		walls, _ = c.listSteadyWalls(sampleTimeout)
+	}
+	w.low, w.high, w.hasBounds = walls.getMedianBounds(group.majority)
+	w.hasMajority = group.replicaCount >= group.majority
+	agreeingCount, contradictingCount, suspectingCount, peerVerdict := 1, 0, 0, wire.GroupsUnknown
+	for peer, l := range c.links {
+		isDistant := l.last.Wall != 0 && (l.last.Wall-l.receivedAt-c.targetOffset).Abs() > MaxWallDistance // The delay is that within a region.
+		switch verdict := l.last.GroupsVerdict; {
+		case c.now-l.receivedAt >= sampleTimeout || l.isClockIgnored:
+		case c.layout.GetGroup(peer) == c.layout.GetGroup(c.self):
+			peerVerdict = max(peerVerdict, verdict)
+		case isDistant && verdict == wire.GroupsContradict:
+			contradictingCount++
+		case isDistant:
+			suspectingCount++
+		case verdict == wire.GroupsAgree || verdict == 0:
+			agreeingCount++
+		}
+	}
+	switch {
+	case contradictingCount >= agreeingCount:
 		w.regionVerdict = wire.GroupsContradict
-	case 2*(contradictingCount+groupCount-heardCount) < groupCount:
+	case 2*agreeingCount > w.activeGroupCount:
 		w.regionVerdict = wire.GroupsAgree
 	default:
 		w.regionVerdict = wire.GroupsUnknown
 	}
+	w.isSuspectedByGroups = contradictingCount+suspectingCount >= agreeingCount
 	// A missing node is no agreement. The other regions then speak for its group, and without them the last verdict holds.
-	if verdict := cmp.Or(w.regionVerdict, peerVerdict); verdict != wire.GroupsUnknown {
-		w.isDisputedByGroups = verdict == wire.GroupsContradict
+	if w.regionVerdict != wire.GroupsUnknown {
+		w.isDisputedByGroups = w.regionVerdict == wire.GroupsContradict
+	} else if peerVerdict != wire.GroupsUnknown {
+		w.isDisputedByGroups = peerVerdict == wire.GroupsContradict
 	}
+}
+
+// getGroupVerdict returns what a majority of the wall clocks of this node's group says, whatever the missing ones read.
+func (c *Clock) getGroupVerdict() wire.GroupsVerdict {
+	switch w := &c.wallCheck; {
+	case !c.synchronized || !w.hasBounds:
+	case w.isConfirmed:
+		return wire.GroupsAgree
+	case c.findContradictingWall() != 0:
+		return wire.GroupsContradict
+	}
+	return wire.GroupsUnknown
 }
 
 // SetActiveGroupCount follows a change of the groups.
@@ -88,5 +128,5 @@ func (c *Clock) findContradictingWall() time.Duration {
 // the missing clocks read, and most groups agree. Nothing that depends on real time may be decided otherwise.
 func (c *Clock) IsConfirmedByWalls() bool {
 	w := &c.wallCheck
-	return c.synchronized && w.isConfirmed && !w.isDisputedByGroups && c.now >= w.staleUntil
+	return c.synchronized && w.isConfirmed && !w.isDisputedByGroups && !w.isSuspectedByGroups && c.now >= w.staleUntil
 }

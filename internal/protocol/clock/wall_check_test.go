@@ -126,3 +126,36 @@ func TestMissingGroupsDoNotConfirmTheWrongClocksOfGroup0(t *testing.T) {
 	}
 	n.requireNoWrongConfirmation(t, settlingTime)
 }
+
+func TestGroupWhoseClocksAreSplitDoesNotConfirmTheWrongClocksOfGroup0(t *testing.T) {
+	n, _ := startNetwork(t)
+	n.stepWalls(-10*time.Minute, 0, 1, 2, 5, 6)
+	n.hosts[7].silent = true
+	n.restartAllHosts(time.Hour)
+	n.runFor(settlingTime)
+	require.Less(t, n.listErrors()[0], -9*time.Minute)
+	n.requireNoWrongConfirmation(t, settlingTime)
+}
+
+func TestLastNodesOfOtherGroupsLeaveNoDispute(t *testing.T) {
+	n, _ := startNetwork(t)
+	n.stepWalls(time.Second, 9, 14)
+	for node := 5; node < len(n.hosts); node++ {
+		n.hosts[node].silent = true
+		n.runFor(5 * time.Second)
+		require.True(t, n.hosts[0].IsConfirmedByWalls(), "after the loss of node %d", node)
+	}
+	require.True(t, n.isConfirmed())
+}
+
+func TestOscillatorThatIsFarOffConfirmsNoWrongTime(t *testing.T) {
+	for _, driftPPM := range []time.Duration{-250_000, -80_000, 250_000} {
+		t.Run("", func(t *testing.T) {
+			n, _ := startNetwork(t)
+			n.setRegionsSilent(true, 3, 4)
+			n.setDrift(0, driftPPM)
+			require.True(t, n.hosts[0].IsConfirmedByWalls())
+			n.requireNoWrongConfirmation(t, settlingTime)
+		})
+	}
+}

@@ -86,7 +86,7 @@ func getEarliestExpiry(leaf *x509.Certificate, authoritiesPEM []byte) time.Time 
 	expiries := map[string]time.Time{}
 	for block, rest := pem.Decode(authoritiesPEM); block != nil; block, rest = pem.Decode(rest) {
 		if authority, err := x509.ParseCertificate(block.Bytes); err == nil && authority.NotAfter.After(time.Now()) {
-			if key := string(authority.RawSubjectPublicKeyInfo); authority.NotAfter.After(expiries[key]) {
+			if key := string(authority.RawSubject) + string(authority.RawSubjectPublicKeyInfo); authority.NotAfter.After(expiries[key]) {
 				expiries[key] = authority.NotAfter
 			}
 		}

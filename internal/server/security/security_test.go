@@ -210,4 +210,11 @@ func TestExpiryIsLimitedByTheIssuer(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(authorityPath, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: clientIssuerDER}), renewedPEM...), 0o644))
 	require.Equal(t, clientIssuer.NotAfter, loadFirstNode(t, authority).GetExpiry(), "an issuer of only client certificates counts too")
+
+	renamed := *authority.signer.Leaf
+	renamed.RawSubject, renamed.Subject.CommonName = nil, "renamed"
+	renamedDER, err := x509.CreateCertificate(rand.Reader, &renamed, &renamed, renamed.PublicKey, authority.signer.PrivateKey)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(authorityPath, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: renamedDER}), issuerPEM...), 0o644))
+	require.Equal(t, issuer.NotAfter, loadFirstNode(t, authority).GetExpiry(), "the same key under another name is no renewal")
 }
