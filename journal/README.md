@@ -55,6 +55,7 @@ those commits tried and removed survive only as their descriptions here.
 - [Overload](overload.md)
 - [Queueing at a full window](admission-queue.md)
 - [The standing queue of an overload](standing-queue.md)
+- [The budget of a burst](burst-budget.md)
 - [Shares of memory by demand](demand-shares.md)
 - [The API's pools, or two traffic classes](api-pools.md)
 - [The Go client under overload](client-overload.md)

@@ -48,6 +48,8 @@ type View struct {
 	IsStarved bool
 	// UnreachableGroups lists the groups that decide slots although this node has no paths to a majority, or finds them blocked.
 	UnreachableGroups []int
+	// SlowGroups lists the groups that keep deciding slots, but very late, as when a majority has slow fsyncs.
+	SlowGroups []SlowGroup
 	// ReliableAt is the monotonic time by which Groups has caught up after this node's last pause or isolation.
 	ReliableAt time.Duration
 
@@ -77,6 +79,22 @@ type View struct {
 	Headroom, MaxMargin time.Duration
 	// CloseDelay is how long after its end this region closes a slot.
 	CloseDelay time.Duration
+}
+
+// SlowGroup is an element of View.SlowGroups. DecisionLag is how long after its end the group last took to decide a slot.
+type SlowGroup struct {
+	Group       int
+	DecisionLag time.Duration
+}
+
+// FindSlowGroup returns the DecisionLag of group, and whether it is one of SlowGroups.
+func (v *View) FindSlowGroup(group int) (decisionLag time.Duration, isSlow bool) {
+	for _, slow := range v.SlowGroups {
+		if slow.Group == group {
+			return slow.DecisionLag, true
+		}
+	}
+	return 0, false
 }
 
 // UnknownCongestion replaces the list of a group while one may still be due after a start or reconnection of the node or a return

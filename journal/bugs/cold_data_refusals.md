@@ -20,5 +20,5 @@ The full scenario and `cold_steady.toml` were not run again.
 
 **Open.** A disk that cannot serve its reads causes `OVERLOADED`, and a read that misses the cache adds the disk's latency to its trade. Fewer reads would be speed work.
 
-**Tests.** `storage.TestFirstCommitOfACollectionLooksUpOnlyTheKeysChangedDuringIt`. `simulation.TestContendedDisksCauseNoRefusal` and
-`simulation.TestUncachedReadsFromBusyDisksKeepTheContract` are expected to fail; their disks take 200 ms per operation on average.
+**Tests.** `storage.TestFirstCommitOfACollectionLooksUpOnlyTheKeysChangedDuringIt`. `simulation.TestUncachedReadsFromBusyDisksKeepTheContract` is expected to fail; its reads take 200 ms on average.
+The refusals on contended disks had [another cause](slow_syncs_shrink_windows.md).

@@ -8,4 +8,4 @@ however few are in flight, so the window of one of ten coordinators was about wh
 
 **Fix.** The floor is 640 calls over all coordinators, which no replica takes for a backlog, and between 32 and 64 for each. Clusters with 20 coordinators or more are unchanged.
 
-**Result.** 2 of the 60 seeds still fail, and the test's own passes unchanged. The rest belongs to the open bug `cold_data_refusals`: a window should follow the latency of an unloaded group, not that of the contract.
+**Result.** 2 of the 60 seeds still fail, and the test's own passes unchanged. The rest was due to [slow fsyncs](slow_syncs_shrink_windows.md).

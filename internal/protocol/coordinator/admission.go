@@ -29,6 +29,10 @@ const (
 	// maxDecisionLag is how late a group may decide, for lack of a fast quorum or in a stall, without counting as
 	// congested. No smaller window would shorten those. Beyond it, the vote log or the links are the limit.
 	maxDecisionLag = 400 * time.Millisecond
+	// maxHedgeLag exceeds the delay that a decision without a fast quorum adds.
+	maxHedgeLag = 200 * time.Millisecond
+	// maxOrderingLag is how much of the latency of slow votes a congested window covers. It bounds the queue of a saturated vote log.
+	maxOrderingLag = 600 * time.Millisecond
 
 	overloadRetryAfter    = 50 * time.Millisecond
 	unavailableRetryAfter = 200 * time.Millisecond
@@ -59,6 +63,8 @@ type admission struct {
 	partitions map[uint64]*window
 	// decisionLag is how much later than without faults the slowest group has recently decided.
 	decisionLag time.Duration
+	// orderingLag is the part of decisionLag that votes have taken, if that exceeds maxDecisionLag. A backlog of execution does not lengthen it.
+	orderingLag time.Duration
 	// congestion is the View.Congestion from which partitions was made. hasBlocked is set if it has a
 	// blocked partition; those are too many for windows.
 	congestion []*wire.Congestion
@@ -75,7 +81,8 @@ type admission struct {
 	responseSizes   responseSizes
 	responseLatency time.Duration // The recent maximum among those calls.
 	adjustedAt      time.Duration
-	overloadedUntil time.Duration // The end of congestionHold after the last refusal for an overload.
+	burstView       *protocol.View // That of the last limitBursts.
+	overloadedUntil time.Duration  // The end of congestionHold after the last refusal for an overload.
 }
 
 // window limits one resource. By Little's law, the limit of a congested one is its
@@ -83,6 +90,8 @@ type admission struct {
 // enough to keep it busy, and a call that is admitted is predicted to finish in time.
 type window struct {
 	limit, inFlight int
+	// measuredLimit is the part of limit that the completion rate justifies without a base window.
+	measuredLimit int
 	// completed holds the cost answered in the current and in the previous interval.
 	completed [2]int
 	// meanRate is the cost answered per second, over the last meanAge, which is at most rateMemory.
@@ -111,21 +120,6 @@ func newAdmission(context *protocol.Context) admission {
 // shows only after a round trip, so the coordinators that are in use divide what a group can queue meanwhile.
 func getCoordinatorShare(amount, shareCount int) int {
 	return amount * topology.MaxRegionCount / max(shareCount, topology.MaxRegionCount)
-}
-
-// getBaseWindow returns the least window of a group that is not congested: an equal share, or a fifth of what no coordinator
-// uses. A replica learns of the other regions' calls only after their transfer, so one coordinator must not take it all.
-// Load that the group sustains without congestion uses none, so clients can move it between coordinators without a wait.
-func (c *Coordinator) getBaseWindow(group int) int {
-	view, w, sustainedLoad := c.context.View, c.admission.groups[group], 0
-	if c.context.Now >= max(w.congestedUntil, w.queue.overloadedUntil) {
-		sustainedLoad = int(w.demand.sustainedGroupLoad)
-	}
-	unused := sustainedLoad / topology.MaxRegionCount // One region's part, if the current load is unknown.
-	if load, isKnown := c.getGroupLoad(group); isKnown {
-		unused = c.tuning.BaseWindow - max(int(load)-sustainedLoad, 0)/topology.MaxRegionCount
-	}
-	return max(getCoordinatorShare(c.tuning.BaseWindow, view.CoordinatorCount), unused, minGroupWindow)
 }
 
 // getCost returns 1 for a small request.
@@ -185,7 +179,8 @@ const (
 func (w *window) hasRoom(pending *call, kind admissionKind, now time.Duration) bool {
 	switch {
 	case kind == admissionHedge: // In a burst all nodes acknowledge late, and the hedges would double the backlog.
-		return w.inFlight+w.queue.cost < 2*w.limit && now >= w.queue.overloadedUntil
+		cost := w.inFlight + w.queue.cost
+		return now >= w.queue.overloadedUntil && (cost < w.limit || cost < 2*w.limit && !w.demand.hasBurst)
 	case kind == admissionWaiting:
 		return w.inFlight <= w.limit+w.limit/8
 	case pending.plan.ReadOnly && now < w.queue.overloadedUntil:
@@ -198,12 +193,19 @@ func (w *window) hasRoom(pending *call, kind admissionKind, now time.Duration) b
 func (c *Coordinator) findRefusal(pending *call, kind admissionKind) (full *window, err *txn.Error) {
 	now := c.context.Now
 	c.admission.visitWindows(&pending.plan, func(w *window, isGroup bool) {
-		if !w.hasRoom(pending, kind, now) {
+		switch {
+		case !w.hasRoom(pending, kind, now):
 			w.hasRefused, full = true, w
-		} else if kind == admissionHedge && isGroup && now < w.congestedUntil { // It would join its original in the same backlog.
+		case now >= w.congestedUntil:
+		case kind == admissionHedge && isGroup: // It would join its original in the same backlog.
+			full = w
+		case (!isGroup || w.inFlight >= minGroupWindow) && !c.canFinish(pending): // A group's lag may be that of replicas that no call needs.
 			full = w
 		}
 	})
+	if kind == admissionHedge && full == nil {
+		full = c.findLateWindow(&pending.plan)
+	}
 	if c.exceedsOutageBudget(&pending.plan) {
 		full = &c.admission.outageWindow
 	}
@@ -222,6 +224,19 @@ func (c *Coordinator) findRefusal(pending *call, kind admissionKind) (full *wind
 	return nil, nil
 }
 
+// findLateWindow returns the window of a busy group of plan that is late, as after a stall of all nodes, or nil. Every node then
+// answers late, so a hedge shows no pause, and would only add to the backlog.
+func (c *Coordinator) findLateWindow(plan *txn.Plan) *window {
+	view := c.context.View
+	for _, group := range plan.Groups {
+		lag := c.context.ClusterTime - view.Groups[group].Frontier.GetEndTime() - view.GetDecisionDelay()
+		if w := c.admission.groups[group]; w.inFlight >= minGroupWindow/2 && lag > maxHedgeLag {
+			return w
+		}
+	}
+	return nil
+}
+
 // findUnavailability returns the reason why a group cannot execute a call, or nil. The
 // request would hold partitions in the other groups meanwhile.
 func (c *Coordinator) findUnavailability(pending *call) (err *txn.Error) {
@@ -234,7 +249,7 @@ func (c *Coordinator) findUnavailability(pending *call) (err *txn.Error) {
 		}
 	}
 	err = cmp.Or(c.findSpaceRefusal(&pending.plan), err)
-	if index := slices.IndexFunc(pending.plan.Groups, c.context.IsGroupBlocked); index >= 0 {
+	if index := slices.IndexFunc(pending.plan.Groups, func(group int) bool { return c.isGroupTooLate(group, pending) }); index >= 0 {
 		err = newRefusal(txn.CodeUnavailable, fmt.Sprintf("replica group %d has no reachable quorum or is backlogged", pending.plan.Groups[index]), unavailableRetryAfter)
 	}
 	for _, group := range c.context.View.UnreachableGroups {
@@ -303,13 +318,17 @@ func (c *Coordinator) getPartitionDelay(age time.Duration) time.Duration {
 // value decays. A blocked group admits no call, and would hide the other groups' queues for its whole outage.
 func (c *Coordinator) updateDecisionLag() {
 	a := &c.admission
-	a.decisionLag -= a.decisionLag / 4
+	a.decisionLag, a.orderingLag = a.decisionLag-a.decisionLag/4, a.orderingLag-a.orderingLag/4
 	for group, status := range c.context.View.ListActiveGroups() {
+		undecidedLag := c.context.ClusterTime - status.Undecided.GetEndTime() - c.context.View.GetDecisionDelay()
 		if !c.context.IsGroupBlocked(group) {
-			undecidedLag := c.context.ClusterTime - status.Undecided.GetEndTime() - c.context.View.GetDecisionDelay()
 			a.decisionLag = max(a.decisionLag, min(max(status.Lag-status.QueueDelay, undecidedLag), maxDecisionLag))
 		}
+		if !c.isGroupDown(group) && undecidedLag > maxDecisionLag {
+			a.orderingLag = max(a.orderingLag, min(undecidedLag, maxOrderingLag))
+		}
 	}
+	a.decisionLag = max(a.decisionLag, a.orderingLag)
 }
 
 // getUsualLatency returns the latency of a call without queueing.
@@ -333,7 +352,7 @@ func (c *Coordinator) isBacklogged(pending *call) (isBacklogged bool) {
 func (c *Coordinator) adjustWindows() {
 	a, context := &c.admission, c.context
 	elapsed := context.Now - a.adjustedAt
-	if elapsed < adjustInterval {
+	if c.limitBursts(); elapsed < adjustInterval {
 		return
 	}
 	a.adjustedAt = context.Now
@@ -347,7 +366,7 @@ func (c *Coordinator) adjustWindows() {
 		w.completed = [2]int{0, w.completed[0]}
 		return int(float64(completed) * float64(latency) / float64(elapsed+adjustInterval))
 	}
-	adjust := func(w *window, delay time.Duration, minLimit, baseWindow int) {
+	adjust := func(w *window, delay, usualLatency time.Duration, minLimit, baseWindow int) {
 		if delay > c.getCongestedDelay() {
 			w.congestedUntil = context.Now + congestionHold
 		}
@@ -356,8 +375,8 @@ func (c *Coordinator) adjustWindows() {
 		latency := usualLatency + c.tuning.QueueAllowance
 		sustainable := max(takeSustainable(w, latency), int(w.meanRate*latency.Seconds()))
 		switch {
-		case context.Now < w.congestedUntil: // An overload also delays decisions, which must not widen its window.
-			w.shrinkLimit(minLimit + int(w.meanRate*(latency-a.decisionLag).Seconds()))
+		case context.Now < w.congestedUntil: // An overload also delays decisions, which must not widen its window. Slow votes must.
+			w.shrinkLimit(minLimit + int(w.meanRate*(latency-a.decisionLag+a.orderingLag).Seconds()))
 		case context.Now < w.queue.overloadedUntil, w.hasRefused && (context.Now < a.overloadedUntil || delay > c.getCongestedDelay()/4):
 			// The resource is busy, and any increase is filled at once. The rate of one burst of results would triple the backlog.
 			w.limit = max(min(baseWindow, (w.limit+w.limit/8+1)*int(elapsed/adjustInterval)), min(w.limit, sustainable*3/2), minLimit+int(w.meanRate*latency.Seconds()))
@@ -366,14 +385,22 @@ func (c *Coordinator) adjustWindows() {
 		default:
 			w.limit = max(baseWindow, sustainable*3/2)
 		}
+		if w.measuredLimit = max(sustainable*3/2, minLimit+int(w.meanRate*latency.Seconds())); context.Now < w.congestedUntil {
+			w.measuredLimit = w.limit
+		}
 		if w.hasRefused = false; context.Now < w.queue.overloadedUntil {
 			w.queue.overloadedUntil = max(w.queue.overloadedUntil, w.congestedUntil)
 		}
 	}
 	minLimit := min(max(minTotalWindow/max(context.View.CoordinatorCount, 1), minGroupWindow), 2*minGroupWindow)
+	// The backlog of a stall delays every partition, and their windows cannot shorten it. In an overload they must, or a chain would outlast it.
+	var queueDelay time.Duration
 	for group := range a.groups {
 		c.updateDemand(group, elapsed)
-		adjust(a.groups[group], c.getGroupDelay(group), minLimit, c.getBaseWindow(group))
+		if context.Now >= a.groups[group].queue.overloadedUntil {
+			queueDelay = max(queueDelay, context.View.Groups[group].QueueDelay)
+		}
+		adjust(a.groups[group], c.getGroupDelay(group), usualLatency, minLimit, c.updateBaseWindow(group))
 	}
 	// A read loads only some regions, so its group's delay may not show it. Its latency does. It gets
 	// twice the allowance, because the transfers take time of their own.
@@ -387,7 +414,7 @@ func (c *Coordinator) adjustWindows() {
 	partitions, hasNewWindow := map[uint64]*window(nil), false
 	a.congestion, a.hasBlocked = context.View.Congestion, false
 	for group, congestion := range a.congestion {
-		baseWindow := c.getBaseWindow(group)
+		baseWindow := c.updateBaseWindow(group)
 		for i := 0; congestion != nil && i < len(congestion.Partitions); i++ {
 			entry := congestion.Partitions[i]
 			if entry.Partition == wire.WholeGroup {
@@ -401,7 +428,7 @@ func (c *Coordinator) adjustWindows() {
 			if w == nil {
 				w, hasNewWindow = &window{limit: baseWindow, refusal: errPartitionOverloaded}, true
 			} else { // One late report delays a whole queue, but only for a moment.
-				adjust(w, min(delay, w.previousDelay), minPartitionWindow, baseWindow)
+				adjust(w, min(delay, w.previousDelay)-queueDelay, usualLatency+queueDelay, minPartitionWindow, baseWindow)
 			}
 			if w.previousDelay = delay; partitions == nil {
 				partitions = map[uint64]*window{}

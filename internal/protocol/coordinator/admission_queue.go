@@ -95,12 +95,13 @@ func (c *Coordinator) hasTimeToWait(pending *call) bool {
 
 // canFinish reports whether pending, if admitted now, is predicted to get its result before its deadline.
 // A call that times out costs as much as one with a result, and leaves its client without an outcome.
-// A group's delay is the age of its oldest backlog, which has drained while pending waited, so the two do not add up.
+// The delay of a group or partition is the age of its oldest backlog, which has drained while pending waited, so the two do not add up.
 func (c *Coordinator) canFinish(pending *call) bool {
 	var delay time.Duration
 	for _, group := range pending.plan.Groups {
 		delay = max(delay, c.getGroupDelay(group))
 	}
+	c.admission.visitWindows(&pending.plan, func(w *window, _ bool) { delay = max(delay, w.previousDelay) })
 	return max(c.context.Now, pending.submittedAt+delay)+c.getUsualLatency()+c.tuning.QueueAllowance <= pending.deadline
 }
 

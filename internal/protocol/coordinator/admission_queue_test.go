@@ -174,3 +174,25 @@ func TestWaitingCallsAreAdmittedWhenTheirPartitionLosesItsWindow(t *testing.T) {
 	require.GreaterOrEqual(t, len(h.attempts), congestedWindowLimit)
 	require.Empty(t, h.replies)
 }
+
+func TestCallThatCannotFinishInACongestedQueueIsRefusedAlthoughThereIsRoom(t *testing.T) {
+	const delay = 900 * time.Millisecond
+	for name, congest := range map[string]func(h *harness){
+		"group":     func(h *harness) { h.context.View.Groups[homeGroup].QueueDelay = delay },
+		"partition": func(h *harness) { h.reportCongestion(otherKey, delay) },
+	} {
+		h := newHarness(t)
+		congest(h)
+		h.startPolling()
+		h.runFor(time.Second)
+		for h.GetCallCount() < 32 {
+			require.True(t, h.isAdmitted(homeKey))
+		}
+		admittedCount := h.getAdmittedCount()
+		h.submitCall(txn.Call{Request: h.newRequest(txn.Add), Timeout: delay})
+		require.Equal(t, admittedCount, h.getAdmittedCount(), name)
+		h.requireError(txn.CodeOverloaded)
+		h.submitCall(txn.Call{Request: h.newRequest(txn.Add), Timeout: 2 * delay})
+		require.Equal(t, admittedCount+1, h.getAdmittedCount(), name)
+	}
+}

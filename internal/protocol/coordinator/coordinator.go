@@ -29,8 +29,8 @@ type Tuning struct {
 	LatenessHalfLife time.Duration
 	// QueueAllowance is the queueing delay up to which admission fills the cluster.
 	QueueAllowance time.Duration
-	// BaseWindow is the cost of the calls that may be in flight per group without evidence
-	// that the group can serve them.
+	// BaseWindow is the cost of the calls that one coordinator may have in flight per group without evidence
+	// that the group can serve them, while the others have none.
 	BaseWindow int
 	// MaxAdmissionWait bounds the time for which a call waits at a full window.
 	MaxAdmissionWait time.Duration

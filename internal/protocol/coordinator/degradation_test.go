@@ -26,56 +26,91 @@ func (h *harness) countAdmitted(key string) (count int) {
 	return count
 }
 
-// absorbedWindow is the part of half the base window that counts as sustained after 100 ms: 3,072 × (1 - exp(-0.1/1.5)).
-const absorbedWindow = 198
+// announceLoad makes the local replica of otherGroup announce load in a new View.
+func (h *harness) announceLoad(load int, health wire.Health) {
+	view := *h.context.View
+	view.Groups[otherGroup].Load, view.Health[h.context.GetLocalReplica(otherGroup)] = int64(load), health
+	h.context.View = &view
+}
 
-func TestBurstWindowIsAnEqualShareOrAFifthOfWhatIsUnused(t *testing.T) {
+func TestBurstWindowIsAnEqualShareOrWhatIsUnused(t *testing.T) {
 	const manyCoordinators = 8 * topology.MaxRegionCount
 	baseWindow := coordinator.DefaultTuning.BaseWindow
-	groupWindow := baseWindow * topology.MaxRegionCount
+	budget := baseWindow / 2
 	for _, test := range []struct {
 		coordinatorCount, load, expected int
 		health                           wire.Health // Of the replica that announces load.
 	}{
 		{1, 0, baseWindow, wire.Healthy},
-		{1, groupWindow, baseWindow, wire.Healthy},
+		{1, budget, budget / topology.MaxRegionCount, wire.Healthy},
 		{manyCoordinators, 0, baseWindow, wire.Healthy},
-		{manyCoordinators, groupWindow / 2, baseWindow/2 + absorbedWindow, wire.Healthy},
-		{manyCoordinators, groupWindow, baseWindow / 8, wire.Healthy},
-		{manyCoordinators, 2 * groupWindow, baseWindow / 8, wire.Healthy},
-		{manyCoordinators, 0, baseWindow / 8, wire.Slow},
+		{manyCoordinators, budget / 2, baseWindow / 2, wire.Healthy},
+		{manyCoordinators, budget, budget / manyCoordinators, wire.Healthy},
+		{manyCoordinators, 2 * budget, budget / manyCoordinators, wire.Healthy},
+		{manyCoordinators, 0, budget / topology.MaxRegionCount, wire.Slow},
 	} {
 		h := newHarness(t)
-		view := h.context.View
-		view.CoordinatorCount, view.Health[h.context.GetLocalReplica(otherGroup)] = test.coordinatorCount, test.health
+		h.context.View.CoordinatorCount = test.coordinatorCount
 		h.runFor(time.Second)
 		h.flushOutput()
-		view.Groups[otherGroup].Load = int64(test.load)
-		h.runFor(100 * time.Millisecond)
-		require.Len(t, h.fillWindow(), test.expected, "%+v", test)
+		h.announceLoad(test.load, test.health)
+		require.Equal(t, test.expected, len(h.fillWindow()), "%+v", test)
 	}
 }
 
-func TestSustainedLoadUsesNoneOfTheBurstWindow(t *testing.T) {
+func TestSustainedLoadUsesNoneOfTheBurstBudgetAndAddsToIt(t *testing.T) {
 	baseWindow := coordinator.DefaultTuning.BaseWindow
-	groupWindow := baseWindow * topology.MaxRegionCount
+	sustainedLoad := 2 * baseWindow
+	budget := baseWindow/2 + sustainedLoad
 	for _, test := range []struct {
-		sustainedLoad, load, expected int
-		health                        wire.Health // Of the replica that announces load.
+		load, expected int
+		health         wire.Health // Of the replica that announces load.
 	}{
-		{groupWindow, groupWindow, baseWindow, wire.Healthy},
-		{groupWindow, 3 * groupWindow / 2, baseWindow/2 + absorbedWindow, wire.Healthy},
-		{groupWindow / 2, 0, baseWindow / 2, wire.Silent},
+		{sustainedLoad, baseWindow, wire.Healthy},
+		{sustainedLoad + budget/2, baseWindow / 2, wire.Healthy},
+		{0, budget / topology.MaxRegionCount, wire.Silent},
 	} {
 		h := newHarness(t)
-		view := h.context.View
-		view.CoordinatorCount, view.Groups[otherGroup].Load = 8*topology.MaxRegionCount, int64(test.sustainedLoad)
+		h.context.View.CoordinatorCount = 8 * topology.MaxRegionCount
+		h.announceLoad(sustainedLoad, wire.Healthy)
 		h.runFor(15 * time.Second)
 		h.flushOutput()
-		view.Groups[otherGroup].Load, view.Health[h.context.GetLocalReplica(otherGroup)] = int64(test.load), test.health
-		h.runFor(100 * time.Millisecond)
+		h.announceLoad(test.load, test.health)
 		require.InDelta(t, test.expected, len(h.fillWindow()), 2, "%+v", test)
 	}
+}
+
+func TestBurstWindowStaysSmallWhileCallsWaitAlthoughTheLoadDecays(t *testing.T) {
+	h := newHarness(t)
+	h.runFor(time.Second)
+	h.flushOutput()
+	h.announceLoad(coordinator.DefaultTuning.BaseWindow, wire.Healthy)
+	admittedCount := len(h.fillWindow())
+	for range admittedCount {
+		require.True(t, h.isQueued(txn.Call{Request: h.newRequest(txn.Add)}))
+	}
+	h.announceLoad(0, wire.Healthy)
+	h.runFor(300 * time.Millisecond)
+	require.Less(t, h.getAdmittedCount(), admittedCount*5/4)
+}
+
+func TestHedgeGetsNoRoomBeyondAWindowThatABurstHasFilled(t *testing.T) {
+	h := newHarness(t)
+	h.runFor(time.Second)
+	h.flushOutput()
+	h.announceLoad(coordinator.DefaultTuning.BaseWindow, wire.Healthy)
+	admittedCount := len(h.fillWindow())
+	h.submitCall(txn.Call{Request: h.newRequest(txn.Add), Hedge: true})
+	require.Equal(t, admittedCount, h.GetCallCount())
+}
+
+func TestBacklogOfAGroupCongestsNoneOfItsPartitions(t *testing.T) {
+	h := newHarness(t)
+	h.reportCongestion(otherKey, 500*time.Millisecond)
+	h.context.View.Groups[homeGroup].QueueDelay = 400 * time.Millisecond
+	h.startPolling()
+	h.runFor(time.Second)
+	require.Equal(t, congestedWindowLimit, h.countAdmitted(otherKey))
 }
 
 func TestCongestedGroupRefusesHedgesAlthoughItsWindowIsEmpty(t *testing.T) {

@@ -24,6 +24,9 @@ type demand struct {
 	history [3]float64
 	// sustainedGroupLoad is the mean of the group's whole load over sustainedLoadMemory.
 	sustainedGroupLoad float64
+	// burstWindow is the part of Tuning.BaseWindow that bursts have left. hasBurst is set while they use half of the group's budget.
+	burstWindow int
+	hasBurst    bool
 }
 
 // getGroupLoad returns the load of group, which only a healthy local replica announces in time.

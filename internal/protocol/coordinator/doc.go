@@ -49,19 +49,22 @@
 //
 // Each coordinator limits its calls in flight per group and per congested partition, by the state of that resource:
 //
-//   - Not congested: One and a half times the limit below, and at least an equal share of 30,720 calls per group, or a fifth of those that
-//     no burst uses. Load that the group has sustained for 1.5 s is no burst, so clients can move it between coordinators.
+//   - Not congested: One and a half times the limit below, and at least an equal share of the group's budget for bursts: 3,072 calls plus
+//     the load that it has sustained for 1.5 s. While that budget is unused, one coordinator may have 6,144 calls. A hedge may exceed the limit
+//     unless a burst uses half of the budget, and is refused while a busy group is 200 ms late.
 //   - Most replicas have a queue delay of over 130 ms or a lag of over 530 ms, or their backlog has spread beyond the hot partitions: Its
-//     completion rate times the usual latency plus 170 ms. Hedges are refused.
-//   - Any group is 400 ms late with its decisions: The overdue calls of each group get a quarter of its queue memory, since they may stay
+//     completion rate times the usual latency plus 170 ms, and up to 600 ms more while a group's votes are slow. Hedges are refused, and so
+//     is a call that cannot finish.
+//   - Any group is 400 ms late and does not advance: The overdue calls of each group get a quarter of its queue memory, since they may stay
 //     there for a whole outage. Requests for the late group get a quarter of that.
-//   - No progress for 800 ms plus four round trips: Everything is refused, because it would hold partitions in healthy groups.
+//   - Late by 800 ms plus four round trips: Everything is refused, because it would hold partitions in healthy groups. If the group
+//     keeps deciding, as with slow fsyncs, a call whose timeout is long enough is admitted.
 //
-// A partition's delay counts from the decision of the slowest group, and must persist for 100 ms. A call waits at a full limit for half of
-// its timeout, at most 750 ms, and only while it can still finish, so the backlog of a stall causes no refusal. Once a wait of 400 ms or
-// more has expired, the limit refuses its queue, all hedges and the calls that would wait, keeps its last quarter for writes, and grows
-// only with its completion rate. That ends a second after its last refusal. Hedges and bulk calls never wait. A refusal carries a
-// retry-after time. Pulls and re-stamps have budgets, and stop for a congested group.
+// A partition's delay counts from the decision of the slowest group and beyond the backlog of a stall, and must persist for 100 ms. A call
+// waits at a full limit for half of its timeout, at most 750 ms, and only while it can still finish, so the backlog of a stall causes no
+// refusal. Once a wait of 400 ms or more has expired, the limit refuses its queue, all hedges and the calls that would wait, keeps its last
+// quarter for writes, and grows only with its completion rate. That ends a second after its last refusal. Hedges and bulk calls never wait.
+// A refusal carries a retry-after time. Pulls and re-stamps have budgets, and stop for a congested group.
 //
 // # Read allowances
 //

@@ -12,7 +12,7 @@ import (
 func (c *Coordinator) HandleLayout() {
 	a, groupCount := &c.admission, c.context.Layout.GroupCount
 	for len(a.groups) < groupCount {
-		a.groups = append(a.groups, &window{limit: max(c.tuning.BaseWindow, minGroupWindow), refusal: errGroupOverloaded})
+		a.groups = append(a.groups, &window{limit: max(c.tuning.BaseWindow, minGroupWindow), refusal: errGroupOverloaded, demand: demand{burstWindow: c.tuning.BaseWindow}})
 		a.deletions = append(a.deletions, &deletionBudget{window: window{limit: noLimit, refusal: errDeletionsLimited}})
 	}
 	a.reservations.reservedBytes = topology.ExtendSlice(a.reservations.reservedBytes, groupCount, 0)

@@ -44,13 +44,16 @@ func (c *Coordinator) updateOutage() {
 	a, o, context := &c.admission, &c.admission.outage, c.context
 	*o = outageState{}
 	for group, status := range context.View.ListActiveGroups() {
-		if context.ClusterTime-status.Frontier.GetEndTime() > context.View.GetDecisionDelay()+maxDecisionLag {
-			o.stalledGroups = append(o.stalledGroups, group)
-		}
 		if a.frontiers[group].slot != status.Frontier {
 			a.frontiers[group] = frontierSample{status.Frontier, context.Now}
 		}
-		if !context.IsGroupBlocked(group) {
+		// A group that works off a backlog, or that is slow, frees the memory of its calls. Its window limits those.
+		_, isSlow := context.View.FindSlowGroup(group)
+		isAdvancing := isSlow || context.Now-a.frontiers[group].observedAt < maxDecisionLag-adjustInterval
+		if context.IsGroupBlocked(group) || !isAdvancing && context.ClusterTime-status.Frontier.GetEndTime() > context.View.GetDecisionDelay()+maxDecisionLag {
+			o.stalledGroups = append(o.stalledGroups, group)
+		}
+		if !c.isGroupDown(group) {
 			continue
 		}
 		if o.hasBlockedGroup = true; context.Now-a.frontiers[group].observedAt > context.View.GetBlockedLag() {
@@ -83,6 +86,35 @@ func (c *Coordinator) updateOutage() {
 	}
 }
 
+// isGroupDown reports whether group is blocked, and not only slow.
+func (c *Coordinator) isGroupDown(group int) bool {
+	_, isSlow := c.context.View.FindSlowGroup(group)
+	return !isSlow && c.context.IsGroupBlocked(group)
+}
+
+func (c *Coordinator) hasGroupDown() bool {
+	for group := range c.context.Layout.ListActiveGroups() {
+		if c.isGroupDown(group) {
+			return true
+		}
+	}
+	return false
+}
+
+// isGroupTooLate reports whether group is down, or so slow that pending would time out with an unknown outcome.
+func (c *Coordinator) isGroupTooLate(group int, pending *call) bool {
+	context := c.context
+	decisionLag, isSlow := context.View.FindSlowGroup(group)
+	lag := context.ClusterTime - context.View.Groups[group].Frontier.GetEndTime()
+	if lag > context.View.GetDecisionDelay()+maxDecisionLag { // Otherwise decisionLag is that of a stall that has ended.
+		lag = max(lag, decisionLag)
+	}
+	if lag <= context.View.GetBlockedLag() {
+		return false
+	}
+	return !isSlow || context.Now+context.View.Headroom+lag+c.tuning.QueueAllowance > pending.deadline
+}
+
 // isCallBlocked reports whether pending waits in a blocked partition, or for a group that isGroupBlocked selects.
 func (c *Coordinator) isCallBlocked(pending *call, isGroupBlocked func(group int) bool) bool {
 	return slices.ContainsFunc(pending.plan.Groups, isGroupBlocked) || c.admission.hasBlocked && c.hasBlockedPartition(&pending.plan)
@@ -108,7 +140,7 @@ func (c *Coordinator) failBlockedCalls(byteCount int) {
 // needsUnknownList reports whether plan may have a blocked partition that is not listed yet, and another that it would then block.
 func (c *Coordinator) needsUnknownList(plan *txn.Plan) bool {
 	isUnknown := func(group int) bool { return c.admission.congestion[group] == protocol.UnknownCongestion }
-	if !slices.ContainsFunc(plan.Groups, isUnknown) || !c.context.HasBlockedGroup() {
+	if !slices.ContainsFunc(plan.Groups, isUnknown) || !c.hasGroupDown() {
 		return false
 	}
 	uses := slices.Concat(plan.Keys, plan.Scans)

@@ -20,6 +20,7 @@ func (m *Monitor) extendToLayout() {
 	layout, past := m.context.Layout, m.context.Now-time.Second
 	m.row = topology.ExtendSlice(m.row, layout.GroupCount, neighbor{slowUntil: past})
 	m.paths = topology.ExtendSlice(m.paths, layout.GroupCount, groupPaths{sufficientAt: m.context.Now + startDelay})
+	m.decisions = topology.ExtendSlice(m.decisions, layout.GroupCount, decisionHistory{})
 	m.demand.senders = topology.ExtendSlice(m.demand.senders, layout.NodeCount(), sender{activeUntil: past})
 	for region := range m.column {
 		if peer := &m.column[region]; peer.heartbeat != nil {

@@ -86,6 +86,7 @@ type Monitor struct {
 	evaluatorHealthyAt         time.Duration
 	pathsRequestedAt           time.Duration
 	contention                 contention
+	decisions                  []decisionHistory // By group.
 
 	updatedAt, groupSentAt, delaysUpdatedAt, probedAt, resumedAt time.Duration
 	congestionChanged, isLocalListDue                            bool
@@ -284,6 +285,7 @@ func (m *Monitor) publishView() {
 	}
 	m.updateStage(&view)
 	m.updateGroups(&view)
+	m.updateSlowGroups(&view)
 	m.updateHealth(&view)
 	m.updateStateSlot(&view)
 	m.updateCongestion(&view)

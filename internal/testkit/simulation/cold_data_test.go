@@ -40,11 +40,7 @@ func TestContendedDisksCauseNoRefusalAtALowRate(t *testing.T) {
 
 func TestContendedDisksCauseNoRefusal(t *testing.T) {
 	runWorldScript(t, 2, func(s *script) {
-		var violation error
-		if errorCount := s.countErrorsOnContendedDisks(1500); errorCount > 0 {
-			violation = fmt.Errorf("%d calls have no result", errorCount)
-		}
-		knownbug.ExpectFailure(t, "cold_data_refusals", violation)
+		require.Zero(t, s.countErrorsOnContendedDisks(1500), "limit exceeded: refused or failed calls")
 	})
 }
 

@@ -47,16 +47,3 @@ func TestSlowFsyncAmongThreeVotersKeepsTheContract(t *testing.T) {
 		expectContractMiss(t, "slow_fsync_among_three_voters", summary.MaxRatio)
 	})
 }
-
-// The base windows hold more work than this cluster completes within the clients' timeout, as on a host with too few cores.
-func TestBurstLeavesNoOutcomeUnknown(t *testing.T) {
-	runWorldScript(t, 1, func(s *script) {
-		clients := s.startExchangeClients(40_000, 350*millisecond, s.drawTrade)
-		s.runFor(2 * clientTimeout)
-		var violation error
-		if summary := s.summarizeTrades(clients, 0, s.now); summary.UnknownCount > 0 {
-			violation = fmt.Errorf("%d admitted calls timed out", summary.UnknownCount)
-		}
-		knownbug.ExpectFailure(t, "burst_fills_base_windows", violation)
-	})
-}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -112,37 +111,72 @@ func (s *script) newHotOverloadTrades() func() txn.Request {
 	}
 }
 
-// measureDiskStall runs an eighth of scenarios/hot_overload.toml, and stalls all disks for 600 ms. Calls then wait for admission while the groups' delay peaks.
-func measureDiskStall(t *testing.T, attemptCost time.Duration) (summary exchangeSummary) {
-	const scale, stall, recoveryTime = 8, 600 * millisecond, 2 * time.Second
+// measureStall runs an eighth of scenarios/hot_overload.toml, with the stall that startStall begins.
+func measureStall(t *testing.T, attemptCost time.Duration, startStall func(s *script, clients []*exchangeClient)) (summary exchangeSummary) {
+	const scale, remainingTime = 8, 2600 * millisecond
 	world := newWorldProfile(3)
 	world.AttemptCost, world.Settings.QueueBytes = attemptCost, 176<<20/scale
 	world.Settings.Tuning.Coordinator.BaseWindow /= scale
 	runScript(t, world, func(s *script) {
 		s.warmUp()
-		clients := s.startExchangeClients(40_000/scale, time.Second+stall+recoveryTime, s.newHotOverloadTrades())
+		clients := s.startExchangeClients(40_000/scale, time.Second+remainingTime, s.newHotOverloadTrades())
 		s.runFor(time.Second)
 		s.requireWithin(1.75, s.summarizeTrades(clients, 0, s.now-400*millisecond).loadSummary)
-		for _, h := range s.hosts {
-			h.disk.stalledUntil = s.now + stall
-		}
-		s.runFor(stall + recoveryTime + clientTimeout)
+		startStall(s, clients)
+		s.runFor(remainingTime + clientTimeout)
 		summary = s.summarizeTrades(clients, 0, s.now)
 	})
 	return summary
 }
 
+// stallAllDisks makes calls wait for admission while the groups' delay peaks.
+func stallAllDisks(s *script, _ []*exchangeClient) {
+	for _, h := range s.hosts {
+		h.disk.stalledUntil = s.now + 600*millisecond
+	}
+}
+
 func TestStallOfAllDisksRefusesNothing(t *testing.T) {
 	t.Parallel()
-	summary := measureDiskStall(t, 240*microsecond)
+	summary := measureStall(t, 240*microsecond, stallAllDisks)
 	require.Zero(t, summary.RefusalCount+summary.ErrorCount, "limit exceeded: refused or failed calls")
 }
 
 func TestStallOfAllDisksNearTheCapacityRefusesNothing(t *testing.T) {
 	t.Parallel()
-	var violation error
-	if summary := measureDiskStall(t, 310*microsecond); summary.ErrorCount > 0 {
-		violation = fmt.Errorf("%d trades have no result", summary.ErrorCount)
-	}
-	knownbug.ExpectFailure(t, "stall_near_capacity", violation)
+	require.Zero(t, measureStall(t, 310*microsecond, stallAllDisks).ErrorCount, "limit exceeded: trades without a result")
+}
+
+func TestStallOfAllNodesAndClientsNearTheCapacityRefusesNothing(t *testing.T) {
+	t.Parallel()
+	summary := measureStall(t, 310*microsecond, func(s *script, clients []*exchangeClient) {
+		for _, h := range s.hosts {
+			h.process.pausedUntil = s.now + 300*millisecond
+		}
+		for _, c := range clients {
+			c.stalledUntil = s.now + 300*millisecond
+		}
+	})
+	require.Zero(t, summary.ErrorCount, "limit exceeded: trades without a result")
+}
+
+// A trade then takes about 0.8 s of its timeout of 1.5 s.
+func TestSlowSyncsOfAllDisksRefuseNothing(t *testing.T) {
+	t.Parallel()
+	summary := measureStall(t, 160*microsecond, func(s *script, _ []*exchangeClient) {
+		for _, h := range s.hosts {
+			h.disk.minSyncLatency = 300 * millisecond
+			s.scheduleEvent(2500*millisecond, func() { h.disk.minSyncLatency = 0 })
+		}
+	})
+	require.Zero(t, summary.ErrorCount, "limit exceeded: trades without a result")
+}
+
+// The cluster completes 5,000 trades per second, as on a host with too few cores, and has the default windows.
+func TestBurstLeavesNoOutcomeUnknown(t *testing.T) {
+	runWorldScript(t, 1, func(s *script) {
+		clients := s.startExchangeClients(40_000, 350*millisecond, s.drawTrade)
+		s.runFor(2 * clientTimeout)
+		require.Zero(t, s.summarizeTrades(clients, 0, s.now).UnknownCount, "limit exceeded: unknown outcomes")
+	})
 }

@@ -1,13 +1,12 @@
 package simulation
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // runWithSlowSyncs runs body while each log write of hosts takes 1.5 s.
@@ -45,6 +44,7 @@ func TestSecondProcessesRepeatNoGenerationsBesideASlowMajority(t *testing.T) {
 	})
 }
 
+// A call takes three or four syncs. One whose timeout is shorter must be refused, and not be left with an unknown outcome.
 func TestBareMajorityWithSlowSyncsCommits(t *testing.T) {
 	t.Parallel()
 	runAvailabilityScript(t, 3, func(s *script, f *availabilityInjector) {
@@ -52,11 +52,37 @@ func TestBareMajorityWithSlowSyncsCommits(t *testing.T) {
 		require.True(t, f.checkCommits())
 		s.runWithSlowSyncs(s.hosts[1:], func() {
 			s.runFor(10 * time.Second)
-			var violation error
-			if s.commitWithRetries(newTransfer(s.drawAccount(0), s.drawAccount(0)), s.hosts[1], 2*maxCommitGap, true) == nil {
-				violation = errors.New("the group commits nothing although a majority votes")
+			sendTransfer := func(timeout time.Duration) *call {
+				return s.sendCall(s.hosts[1], &call{request: s.newRequest(newTransfer(s.drawAccount(0), s.drawAccount(0)), s.hosts[1]), timeout: timeout})
 			}
-			knownbug.ExpectFailure(t, "slow_majority_is_refused", violation)
+			var longCalls, shortCalls []*call
+			for range 40 {
+				longCalls, shortCalls = append(longCalls, sendTransfer(10*time.Second)), append(shortCalls, sendTransfer(2*time.Second))
+				s.runFor(250 * millisecond)
+			}
+			for index := range longCalls {
+				require.Nil(t, s.waitForReply(longCalls[index]).Err, "index=%d", index)
+				require.Equal(t, txn.CodeUnavailable, s.waitForReply(shortCalls[index]).Err.Code, "index=%d", index)
+			}
+
+			s.hosts[2].disk.stalledUntil = s.now + 12*time.Second
+			s.runFor(10 * time.Second)
+			require.Equal(t, txn.CodeUnavailable, s.waitForReply(sendTransfer(time.Minute)).Err.Code, "the group has stopped")
+			s.runFor(2 * time.Second)
 		})
+	})
+}
+
+func TestTradesOfTwoGroupsCommitWhileOneHasABareMajorityWithSlowSyncs(t *testing.T) {
+	runWorldScript(t, 2, func(s *script) {
+		replicas := s.getReplicas(1)
+		s.crashHost(replicas[0], 0)
+		s.crashHost(replicas[1], 0)
+		for _, h := range replicas[2:] {
+			h.disk.minSyncLatency = 600 * millisecond
+			defer func() { h.disk.minSyncLatency = 0 }()
+		}
+		s.runFor(5 * time.Second)
+		require.Zero(t, s.startLoad(s.excludeHosts(replicas[:2]...), 100, 5*time.Second, s.drawTrade).summarizeCalls().ErrorCount, "limit exceeded: refused or failed calls")
 	})
 }

@@ -55,7 +55,7 @@ var disabledMechanisms = []struct {
 	{"early deferral in an outage", outageTest, newEdits("execution/deferral.go", " || e.context.HasBlockedGroup()", "")},
 	{"admission queue", "TestStallRefusesNothing/clients", newEdits("coordinator/admission_queue.go", "if full == nil || isHedge ||", "if true || isHedge ||")},
 	{"mean completion rate", "TestTwiceTheCapacityWithHedgesAndRetriesKeepsThroughput", newEdits("coordinator/admission.go", "rateMemory = 700", "rateMemory = 100")},
-	{"windows by demand", "TestOneCoordinatorGetsTheWindowThatOthersDoNotUse", newEdits("coordinator/admission.go", "Count), unused, ", "Count), 0*unused, ")},
+	{"windows by demand", "TestOneCoordinatorGetsTheWindowThatOthersDoNotUse", newEdits("coordinator/burst_budget.go", "return max(size, ", "return max(0*size, ")},
 	{"read allowances by demand", "TestOneCoordinatorGetsTheReadAllowancesThatOthersDoNotUse", newEdits("coordinator/demand.go", "if ownLoad < 1 ||", "if true || ownLoad < 1 ||")},
 	{"three result regions", "TestSlowNodeInEveryRegionAddsFewBytesBetweenRegions", newEdits("coordinator/stamping.go", "c.hasTwoHealthyReplicas(regions) {", "false {")},
 	{"group windows", "TestOverloadedGroupRefusesOnlyItsOwnRequests", newEdits("coordinator/admission.go", "visit(a.groups[group], true)", "_ = group")},
