@@ -14,6 +14,7 @@ which spread and outlasted that node. Each node now also says whether its own gr
 **Not chosen.** Counting a missing node as a contradiction would refuse these conditions in a region whenever one of its two nodes restarts.
 
 **What remains.** A node that has never heard enough other groups since its start trusts its own group. That takes wrong clocks on most of group 0, and half of the groups down in every region; before version 6, in its own region.
+Refusing there would stop conditions on time in every restart during such an outage, although all clocks are correct. `clock.TestStartWithoutTheOtherGroupsConfirmsNoWrongClocksOfGroup0` is expected to fail.
 
 **Cost.** One byte per heartbeat. A refusal outlasts the correction of the clocks while half of the groups are down.
 

@@ -18,4 +18,4 @@
 
 **Cost.** One more pass over a backup that is ahead. A key that only looks appended also counts.
 
-**Tests.** `backup.TestAppendAfterARestoreSortsAfterTheRestoredKeys` and `backup.TestRestoreRefusesAnAppendedKeyThatIsFarAhead`.
+**Tests.** `backup.TestAppendAfterARestoreSortsAfterTheRestoredKeys` and `backup.TestRestoreRefusesAnAppendedKeyThatIsFarAhead`. `TestAppendAfterAnImportSortsAfterTheImportedKeys` is expected to fail.

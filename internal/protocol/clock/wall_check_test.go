@@ -1,6 +1,7 @@
 package clock_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -158,4 +160,20 @@ func TestOscillatorThatIsFarOffConfirmsNoWrongTime(t *testing.T) {
 			n.requireNoWrongConfirmation(t, settlingTime)
 		})
 	}
+}
+
+func TestStartWithoutTheOtherGroupsConfirmsNoWrongClocksOfGroup0(t *testing.T) {
+	n, _ := startNetwork(t)
+	n.stepWalls(-10*time.Minute, 0, 1, 2)
+	for _, h := range n.hosts[5:] {
+		h.silent = true
+	}
+	n.restartAllHosts(time.Hour)
+	n.runFor(settlingTime)
+	require.Less(t, n.listErrors()[0], -9*time.Minute)
+	var violation error
+	if n.hosts[0].IsConfirmedByWalls() {
+		violation = errors.New("node 0 confirms a time that 12 of 15 wall clocks contradict")
+	}
+	knownbug.ExpectFailure(t, "crash_confirms_wrong_time", violation)
 }

@@ -1,6 +1,8 @@
 package backup_test
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/tools/backup"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -46,4 +49,18 @@ func TestRestoreRefusesAnAppendedKeyThatIsFarAhead(t *testing.T) {
 
 	directory, _ = createBackupAhead(t, 2*time.Hour) // The source cannot have appended this key.
 	requireSuccess(t, startCluster(t, 1, 1).Cluster, "restore", directory)
+}
+
+func TestAppendAfterAnImportSortsAfterTheImportedKeys(t *testing.T) {
+	t.Parallel()
+	target, path := startCluster(t, 1, 1), filepath.Join(t.TempDir(), "export.jsonl")
+	key := outboxPrefix + txn.NewPosition(uint64(state.GetEndedSlot(time.Duration(time.Now().UnixNano())+time.Hour)), 1).String()
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `{"key": %q, "value": ""}`, key), 0o600))
+	var violation error
+	if output, err := runCommand(t, target.Cluster, "import", path); err != nil {
+		require.Contains(t, output, key)
+	} else if appended := target.RequireCommit(target.ConnectClient(0), client.NewTxn().Append(outboxPrefix, nil)).Operations[0].Key; appended < key {
+		violation = fmt.Errorf("the appended key %s sorts before the imported %s", appended, key)
+	}
+	knownbug.ExpectFailure(t, "restore_hides_appended_keys", violation)
 }
