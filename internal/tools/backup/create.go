@@ -116,9 +116,13 @@ func (c *Cluster) openGroups(ctx context.Context, directory string, options Opti
 	} else if last := groups[len(groups)-1]; last >= int(c.Status.GroupCount) {
 		return nil, errors.Join(fmt.Errorf("the backup has group %d, which the endpoint does not know; repeat the command", last), c.staleStatusErr)
 	}
+	version := getFormatVersion(int(c.Status.ShardCount))
+	if len(stored) > 0 { // An earlier release may have begun the backup.
+		version = stored[0].Version
+	}
 	for _, group := range groups {
 		m := &Manifest{
-			Version: getFormatVersion(int(c.Status.ShardCount)), ClusterID: c.Status.ClusterId, Slot: slot, ClusterTime: time.Unix(0, int64(slot.GetEndTime())).UTC(),
+			Version: version, ClusterID: c.Status.ClusterId, Slot: slot, ClusterTime: time.Unix(0, int64(slot.GetEndTime())).UTC(),
 			GroupCount: groupCount, ShardCount: int(c.Status.ShardCount), ReplicaCount: len(c.Status.Regions), Groups: []Group{{Index: group}},
 		}
 		if index := slices.IndexFunc(stored, func(m *Manifest) bool { return m.Groups[0].Index == group }); index >= 0 {
@@ -141,7 +145,7 @@ func (c *Cluster) findSlot(ctx context.Context, directory string, stored []*Mani
 	switch {
 	case len(stored) > 0:
 		m := stored[0]
-		if m.Version != getFormatVersion(m.ShardCount) || m.ClusterID != c.Status.ClusterId || m.Slot != cmp.Or(options.Slot, m.Slot) {
+		if m.Version < minWrittenVersion || m.ClusterID != c.Status.ClusterId || m.Slot != cmp.Or(options.Slot, m.Slot) {
 			return 0, fmt.Errorf("directory %s is not empty: it holds another backup, of cluster %s at slot %d", directory, m.ClusterID, m.Slot)
 		}
 		if options.Slot == 0 && slices.ContainsFunc(stored, func(m *Manifest) bool { return !m.IsUndivided }) {

@@ -2,13 +2,16 @@ package backup_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/tools/backup"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -90,4 +93,23 @@ func TestAnotherReplicaSendsTheAppliedRequestsOfASourceThatFailsAfterItsRows(t *
 	require.NoError(t, err)
 	require.EqualValues(t, 1, manifest.AppliedRequests.GetBeforeMs())
 	require.Len(t, manifest.Groups[0].Parts, 1)
+}
+
+func TestResumedBackupOfVeryManyShardsKeepsFormat3(t *testing.T) {
+	t.Parallel()
+	const shardCount = 70_000
+	cluster, _ := startMockLayout(t, topology.Layout{RegionCount: 1, GroupCount: 2, ShardCount: shardCount})
+	directory := t.TempDir()
+	data, err := json.Marshal(backup.Manifest{
+		Version: 3, ClusterID: "cluster", Slot: 2, ClusterTime: time.Unix(0, int64(state.Slot(2).GetEndTime())).UTC(),
+		GroupCount: 2, ShardCount: shardCount, ReplicaCount: 1, Groups: []backup.Group{{}}, IsUndivided: true,
+	})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "group-0000.json"), data, 0o600))
+	manifest, err := cluster.Create(t.Context(), directory, backup.Options{})
+	require.NoError(t, err)
+	require.Equal(t, 3, manifest.Version)
+	data, err = os.ReadFile(filepath.Join(directory, "group-0001.json"))
+	require.NoError(t, err)
+	require.False(t, bytes.Contains(data, []byte("empty_shards")))
 }

@@ -24,7 +24,7 @@ import (
 
 const (
 	// Format 4 adds Group.EmptyShards. Only a backup of over maxListedShardCount shards has it, so that earlier releases read all others.
-	maxFormatVersion, maxListedShardCount = 4, 1 << 16
+	minWrittenVersion, maxFormatVersion, maxListedShardCount = 3, 4, 1 << 16
 
 	manifestFileName = "manifest.json"
 )
@@ -34,7 +34,7 @@ func getFormatVersion(shardCount int) int {
 	if shardCount > maxListedShardCount {
 		return maxFormatVersion
 	}
-	return 3
+	return minWrittenVersion
 }
 
 // groupManifestName matches the manifest of a single group, which records the progress or the result of its copy.
