@@ -134,14 +134,14 @@ func (c *collection) scanAllKeys(ctx context.Context) error {
 		e.disk.Space.Reserve(space.Collection, remainingBytes+int64(len(c.victims))) // Victims that need no further copy count too.
 		flow.SetBounds(c.getRateBounds(sample, remainingBytes))
 		stepLanes := lanes
-		if delay > 0 { // The lanes take turns while one keeps up with the rate.
+		if delay > 0 || !c.isLate(sample) { // The lanes take turns.
 			lanes = append(lanes[1:], lanes[0])
 			stepLanes = lanes[:1]
 		}
 		byteCount, err := c.advanceLanes(stepLanes, laneCount == 1 && e.converter.MayConvert(sample))
 		end := stepLanes[0].keys.Start
 		lanes = slices.DeleteFunc(lanes, func(lane *collectionLane) bool { return bytes.Equal(lane.keys.Start, lane.keys.End) })
-		if err == nil && (len(lanes) == 0 || e.relocator.isCommitDue(laneCount) || e.changedKeys.IsFull()) {
+		if err == nil && (len(lanes) == 0 || e.relocator.isCommitDue(len(stepLanes)) || e.changedKeys.IsFull()) {
 			err = e.commitRelocations()
 		}
 		if err == nil {

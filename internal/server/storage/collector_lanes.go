@@ -7,14 +7,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forestamp/forestamp/internal/server/storage/index"
+	"github.com/forestamp/forestamp/internal/server/storage/rows"
 	"github.com/forestamp/forestamp/internal/server/storage/schema"
 	"github.com/forestamp/forestamp/internal/server/storage/space"
 )
 
 // The garbage of a store peaks at its limit plus about three times what the writes add during one collection. One goroutine waits
-// for the disk for most of that time, so a collection that is slower than its rate advances in several key ranges at once.
+// for the disk for most of that time, so a late collection that is slower than its rate advances in several key ranges at once.
 const (
 	maxCollectionLaneCount = 4
+	// Concurrent lanes can saturate a disk whose reads are near its limit, so they wait for lateGarbagePercent of the garbage limit.
+	lateGarbagePercent = 150
 	// Each lane needs bytesPerCollectionLane of the memory budget and of the disk's headroom, and two processors.
 	bytesPerCollectionLane = 64 << 20
 )
@@ -64,6 +67,15 @@ func (e *engine) createLanes(laneCount int) ([]*collectionLane, error) {
 		passedBytes += next.Bytes
 	}
 	return lanes, err
+}
+
+// isLate reports whether the garbage is far above its limit. It does not count the rows that the collection has copied.
+func (c *collection) isLate(sample space.Sample) bool {
+	e := c.engine
+	totals := e.rows.GetTotals()
+	maxBytes, _ := e.getGarbageLimits(totals.LiveBytes, sample)
+	_, victimGarbageBytes := rows.SumUsage(c.victims)
+	return totals.GarbageBytes-e.rows.MeasureGarbage(c.victims)+victimGarbageBytes > maxBytes/100*lateGarbagePercent
 }
 
 // advanceLanes takes one step in each of lanes concurrently, and returns the size that the pacer charges for that.

@@ -15,7 +15,7 @@ import (
 	"github.com/forestamp/forestamp/internal/server/storage/space"
 )
 
-// Relocations are committed at either bound, times the number of lanes. Each commit adds a table per lane to the ordered index, and flushes wait for it.
+// Relocations are committed at either bound, times the number of concurrent lanes. Each commit adds a table per lane to the ordered index, and flushes wait for it.
 const (
 	maxUncommittedRowBytes   = 32 << 20
 	maxUncommittedIndexBytes = 2 << 20
