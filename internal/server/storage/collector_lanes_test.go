@@ -22,7 +22,7 @@ import (
 
 // openStoreWithLanes returns a store whose next collection has maxCollectionLaneCount lanes.
 func openStoreWithLanes(t *testing.T, options Options) *Store {
-	options.collectionLaneCount = maxCollectionLaneCount
+	options.collectionLaneCount, options.minGarbageBytes = maxCollectionLaneCount, 256<<10
 	store := openTestStorage(t, options).Store
 	waitUntil(store.engine.Load().hasCountedGarbage.Load)
 	return store
@@ -41,6 +41,25 @@ func writeSpreadRows(t *testing.T, store *Store, expected *model, indexes []int,
 	applyBatch(t, store, batch)
 	expected.applyBatch(batch)
 	require.NoError(t, store.Flush())
+}
+
+// makeCollectionLate writes the rows at indexes, and two thirds of them again. Until the returned
+// function has copied all files, a snapshot keeps the store's own collector from that garbage.
+func makeCollectionLate(t *testing.T, store *Store, expected *model, indexes []int, valueBytes int) (collect func()) {
+	writeSpreadRows(t, store, expected, indexes, 1, valueBytes)
+	view, e := cutStore(t, store), store.engine.Load()
+	view.isSnapshot.Store(true)
+	require.NoError(t, store.Flush())
+	writeSpreadRows(t, store, expected, indexes[len(indexes)/3:], 1, valueBytes)
+	return func() {
+		defer view.Close()
+		var victims []*rows.File
+		for _, usage := range e.rows.ListUsage() {
+			victims = append(victims, usage.File)
+		}
+		_, err := e.runCollection(t.Context(), victims, purposeRowErasure)
+		assert.NoError(t, err)
+	}
 }
 
 func TestLanesCoverAllKeysInSimilarParts(t *testing.T) {
@@ -67,21 +86,36 @@ func TestLanesCoverAllKeysInSimilarParts(t *testing.T) {
 	require.Equal(t, schema.DataKeys.End, end)
 }
 
-// While one read of each lane waits for the disk, a flush replaces and deletes rows that the lanes have scanned.
-func TestLanesWaitForTheDiskConcurrentlyAndYieldToAFlush(t *testing.T) {
-	var waitingCount atomic.Int32
-	released := make(chan struct{})
-	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+// newCopyBlockingFS counts the reads of the rows that a collection copies, and blocks them until released is closed.
+func newCopyBlockingFS() (_ vfs.FS, waitingCount *atomic.Int32, released chan struct{}) {
+	waitingCount, released = new(atomic.Int32), make(chan struct{})
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileReadAt && bytes.Contains(debug.Stack(), []byte("copyRows")) {
 			waitingCount.Add(1)
 			<-released
 		}
 		return nil
-	}))
-	store, expected, indexes := openStoreWithLanes(t, newTestOptions(fileSystem)), newModel(), storagetest.NewRandom(1).Perm(2000)
-	writeSpreadRows(t, store, expected, indexes, 1, 300)
+	})), waitingCount, released
+}
+
+func TestLanesTakeTurnsUnlessTheCollectionIsLate(t *testing.T) {
+	fileSystem, waitingCount, released := newCopyBlockingFS()
+	store := openStoreWithLanes(t, newTestOptions(fileSystem))
+	writeSpreadRows(t, store, newModel(), storagetest.NewRandom(1).Perm(2000), 1, 300)
 	var collector sync.WaitGroup
 	collector.Go(func() { collectAllFiles(t, store) })
+	waitUntil(func() bool { return waitingCount.Load() > 0 })
+	assert.Never(t, func() bool { return waitingCount.Load() > 1 }, 300*time.Millisecond, time.Millisecond)
+	close(released)
+	collector.Wait()
+}
+
+// While one read of each lane waits for the disk, a flush replaces and deletes rows that the lanes have scanned.
+func TestLanesWaitForTheDiskConcurrentlyAndYieldToAFlush(t *testing.T) {
+	fileSystem, waitingCount, released := newCopyBlockingFS()
+	store, expected, indexes := openStoreWithLanes(t, newTestOptions(fileSystem)), newModel(), storagetest.NewRandom(1).Perm(3000)
+	var collector sync.WaitGroup
+	collector.Go(makeCollectionLate(t, store, expected, indexes, 300))
 	assert.Eventually(t, func() bool { return waitingCount.Load() == maxCollectionLaneCount }, 10*time.Second, time.Millisecond)
 	writeSpreadRows(t, store, expected, indexes[:300], 2, 300)
 	writeSpreadRows(t, store, expected, indexes[300:600], 0, 0)
@@ -102,13 +136,14 @@ func TestLanesRaceWithFlushesAndRefreshes(t *testing.T) {
 	options := newTestOptions(vfs.NewMem())
 	options.ignoredFingerprintBitCount = 16
 	store, expected, random := openStoreWithLanes(t, options), newModel(), storagetest.NewRandom(1)
-	writeSpreadRows(t, store, expected, random.Perm(rowCount), 1, 4000)
+	collectLate := makeCollectionLate(t, store, expected, random.Perm(rowCount), 4000)
 	var passCount atomic.Int32
 	var collector sync.WaitGroup
 	collector.Go(func() {
-		for ; passCount.Load() < 2; passCount.Add(1) {
+		for _, collect := range []func(){collectLate, func() { collectAllFiles(t, store) }} {
 			store.engine.Load().index.StaleCount.Add(1 << 30) // A refresh is due.
-			collectAllFiles(t, store)
+			collect()
+			passCount.Add(1)
 		}
 	})
 	for version := uint64(2); passCount.Load() < 2 && version < 200; version++ {

@@ -94,7 +94,7 @@ func (d *Database) RunPacer(getMinRate func(tableBytes int64) float64) {
 		metrics := d.Metrics()
 		readCost := float64(d.pacer.readCost.Swap(0)) / pacingInterval.Seconds()
 		bounds := getCompactionBounds(int(metrics.Levels[0].Sublevels), readCost)
-		if d.scheduler.manual.isWaiting() || d.pacer.isConverting.Load() || d.isCompactionUrgent() {
+		if d.scheduler.manual.isWaiting() || d.pacer.isConverting.Load() || d.isCompactionUrgent() || d.isLevel0Full(metrics) {
 			bounds.Min = max(bounds.Min, urgentBytesPerSecond)
 		}
 		bounds.Min = max(bounds.Min, getMinRate(int64(metrics.DiskSpaceUsage())))
@@ -108,16 +108,17 @@ func (d *Database) isCompactionUrgent() bool {
 	return space.AvailableBytes < 4*space.GetHeadroomBytes()
 }
 
-// WaitForCompactions waits while a manual compaction is overdue or level 0 is too full. It uses the measure by which Pebble
-// starts compactions, not the sublevel count: a load in key order raises that without ever causing one.
+// isLevel0Full uses the measure by which Pebble starts compactions, not the sublevel count: a load in key order raises that without ever causing one.
+func (d *Database) isLevel0Full(metrics *pebble.Metrics) bool {
+	// Once the disk is low on space, neither a compaction nor the shrinker could merge a larger level 0.
+	sample := d.disk.MeasureSpace(d.directory)
+	outgrowsDisk := sample.AvailableBytes > sample.GetHeadroomBytes() && metrics.Levels[0].TablesSize > sample.AvailableBytes/4
+	return (outgrowsDisk || metrics.Levels[0].FillFactor >= maxDepth/minCompactedDepth) && metrics.Compact.NumInProgress > 0
+}
+
+// WaitForCompactions waits while a manual compaction is overdue or level 0 is too full. RunPacer treats both as urgent.
 func (d *Database) WaitForCompactions() {
-	isFull := func(metrics *pebble.Metrics) bool {
-		// Once the disk is low on space, neither a compaction nor the shrinker could merge a larger level 0.
-		sample := d.disk.MeasureSpace(d.directory)
-		outgrowsDisk := sample.AvailableBytes > sample.GetHeadroomBytes() && metrics.Levels[0].TablesSize > sample.AvailableBytes/4
-		return (outgrowsDisk || metrics.Levels[0].FillFactor >= maxDepth/minCompactedDepth) && metrics.Compact.NumInProgress > 0
-	}
-	for d.disk.GetFailure() == nil && (d.scheduler.manual.isOverdue() || isFull(d.Metrics())) {
+	for d.disk.GetFailure() == nil && (d.scheduler.manual.isOverdue() || d.isLevel0Full(d.Metrics())) {
 		if !background.WaitUnlessStopping(pollInterval, d.stopping) {
 			return
 		}
