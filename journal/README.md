@@ -77,6 +77,8 @@ those commits tried and removed survive only as their descriptions here.
 - [Storage: a write buffer and a row cache in front of Pebble](storage.md)
 - [Three stores under a memory limit](value-separation.md)
 - [Row files and the point index](row-files.md)
+- [Collections that keep up](collection-lanes.md)
+- [Stores of three sizes](store-sizes.md)
 - [The persisted point index](persistent-point-index.md)
 - [One pacer for background work, and the late trades of uncached data](background-pacing.md)
 - [Why the vote log's syncs took 100 to 700 ms, and the bytes by kind of file](log-sync-stalls.md)

@@ -30,11 +30,13 @@ A collection also freed only half of the garbage above its limit, so it could ke
 | Read the victims, and look up each row | A dead row has no entry in the point index that proves it dead, so each would cost a seek in the ordered index. |
 | Delay flushes above a hard limit of garbage | It turns free disk space into refused trades. A disk that is short of space already does that. |
 
-The lanes take turns while the pacer makes the collection wait, so a store that keeps up has the same bursts as before.
+The first version ran the lanes together whenever the pacer did not make the collection wait. `cold_data` then failed three runs of three on a quiet host, each from about 106 to 111 s on, shortly after its first collection began:
+its three nodes nearly saturate one disk with reads, and one goroutine had never reached the rate that the policy permits. The lanes now take turns until the garbage is 1.5 times its limit.
 
 ## Results
 
-`storagebench` with `-scale 0.7 -rate 30000 -memory-mib 256 -page-cache-mib 128 -windows 8 -window 50s`, once per build on each of two shared machines.
+`storagebench` with `-scale 0.7 -rate 30000 -memory-mib 256 -page-cache-mib 128 -windows 8 -window 50s`, once per build on each of two shared machines, with the first version.
+Its garbage was about 1.5 times the limit from the second interval on.
 The space includes the ordered index, and the stored results of 300 s.
 
 | machine | build | space ÷ live data after each 50 s | mean trades/s | CPU per trade in the last 50 s, µs |

@@ -51,6 +51,26 @@ of those syncs now followed no burst at all, at 270 to 430 MB/s. Other windows o
 
 The pacer stays: the one run without its shared rate was the worse one. `cold_data` passed its one run, before these changes, with 1.41.
 
+## The disk without the store
+
+The earlier probes were too short. This one ran for 45 s per row on three machines with the same kind of virtual disk: 15 logs with a sync every 2 ms, beside 15 even writers of files of 32 MiB.
+
+| bulk writes | longest sync on each machine, ms | seconds with a sync above 40 ms |
+| --- | --- | --- |
+| none | 47, 26, 49 | 2, 0, 2 |
+| 400 MB/s to new blocks | **1,249, 429, 1,960** | 29, 22, 16 |
+| 400 MB/s to new files, with as much deleted in steps | 332, 21, 123 | 21, 0, 3 |
+| 200 MB/s of the same | 107, 39, 39 | 8, 0, 0 |
+| 400 MB/s of overwrites | 51, 15, 33 | 3, 0, 0 |
+| 800 MB/s of overwrites | 138, 27, 76 | 29, 0, 15 |
+
+**So the volume of writes to new blocks suffices, without any burst or deletion.** The disks are probably provisioned thinly.
+
+With a disk per node, [15 stores](store-sizes.md) flushed, compacted, collected and deleted at about 50 MB/s each for 30 minutes. In the intervals of 2 s in which a machine lost under a quarter of a core to its host,
+18 of 2.9 million syncs exceeded 128 ms. Those with over 50 MB of deletions had 2 of 0.6 million, so no more than the others.
+
+Recycling row files would turn appends into overwrites, and was not built. A store must still grow to its limit of garbage, which `skewed_data` does not reach in its 90 s, and its records and vote log are recycled already.
+
 ## The bytes
 
 Written per trade by all replicas, during the measured load:

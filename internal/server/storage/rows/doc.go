@@ -23,7 +23,7 @@
 // # Garbage collection
 //
 // A collection passes all keys of the ordered index. It counts the live rows of each file, removes deleted keys from the point index, and
-// copies the live rows of the emptiest files to new ones, in key order. A copy's address replaces the original's only if no flush has
+// copies the live rows of the emptiest files to new ones, in the order of up to four key ranges. A copy's address replaces the original's only if no flush has
 // changed the key meanwhile. A file is deleted once a whole pass has left no address in it and no earlier read or snapshot needs it. A
 // collection keeps no durable state, so after a crash it starts again.
 package rows
