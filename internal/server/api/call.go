@@ -136,7 +136,7 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 	}
 	budget, receivedAt := c.getMemoryBudget(), time.Now().Add(-source.waitTime)
 	pool := c.callPools.getCallPool(len(encoded), byteCount, encoded[0].mayWrite)
-	if pool == c.callPools.largeCalls && c.service.isHeapShort != nil && c.service.isHeapShort() {
+	if (pool == c.callPools.largeCalls || pool == c.callPools.largeWrites) && c.service.isHeapShort != nil && c.service.isHeapShort() {
 		byteCount *= shortageChargeFactor
 	}
 	reserved, ok := pool.tryReserve(byteCount)

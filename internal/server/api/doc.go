@@ -13,6 +13,7 @@
 // (about 40 operations) and results below 64 KiB have parts that larger ones cannot occupy. One gRPC or HTTP/2 connection takes at most 3/4 of the
 // part for calls and half of those for results, so a paused client leaves room for others. Reads take at most 3/4 of the part
 // for calls, and those of one connection half. Together with large calls they leave small writes an eighth, also within a connection.
+// Large writes likewise leave large reads an eighth of their part.
 //
 //   - Reads fill their part, on a stream that has had a write within 5 s: They are OVERLOADED at once, since later writes would wait behind them.
 //   - The waiting requests exhaust their own part (some 140 large ones with the default budget): Further calls are OVERLOADED.

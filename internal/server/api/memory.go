@@ -46,6 +46,7 @@ type memoryBudget struct {
 // callPools holds the pools whose memory a call keeps until its client reads the reply.
 type callPools struct {
 	largeCalls   *memoryPool // The part of lowPriority for calls above maxSmallCallBytes.
+	largeWrites  *memoryPool // The part of largeCalls for writes. They queue here, since a read that may not wait cannot pass a queue.
 	reads        *memoryPool // The part of lowPriority for the smaller ones that only read.
 	lowPriority  *memoryPool // The part of calls for those two, so that small writes find memory however slow the others are.
 	calls        *memoryPool // Messages without a pool of their own, and decoded calls until their replies are sent.
@@ -62,8 +63,10 @@ func (p *callPools) newConnectionShares() *callPools {
 	newPart := func(parent *memoryPool, capacity int) *memoryPool {
 		return lowPriority.newAliasPool(calls.newAliasPool(parent)).newChildPool(capacity)
 	}
+	largeCalls := newPart(p.largeCalls, p.largeCalls.capacity/2)
+	largeWrites := largeCalls.newAliasPool(lowPriority.newAliasPool(calls.newAliasPool(p.largeWrites))).newChildPool(p.largeWrites.capacity / 2)
 	return &callPools{
-		newPart(p.largeCalls, p.largeCalls.capacity/2), newPart(p.reads, p.calls.capacity/2), lowPriority, calls, newShare(p.results), newShare(p.smallResults),
+		largeCalls, largeWrites, newPart(p.reads, p.calls.capacity/2), lowPriority, calls, newShare(p.results), newShare(p.smallResults),
 	}
 }
 
@@ -76,13 +79,15 @@ func (p *memoryPool) newAliasPool(parent *memoryPool) *memoryPool {
 
 // getCallPool returns the pool for callCount calls with a total of byteCount bytes.
 func (p *callPools) getCallPool(callCount, byteCount int, mayWrite bool) *memoryPool {
-	if byteCount > callCount*maxSmallCallBytes {
+	switch isLarge := byteCount > callCount*maxSmallCallBytes; {
+	case isLarge && mayWrite:
+		return p.largeWrites
+	case isLarge:
 		return p.largeCalls
+	case mayWrite:
+		return p.calls
 	}
-	if !mayWrite {
-		return p.reads
-	}
-	return p.calls
+	return p.reads
 }
 
 func newMemoryBudget(byteCount int) memoryBudget {
@@ -94,6 +99,7 @@ func newMemoryBudget(byteCount int) memoryBudget {
 	b.callPools = callPools{calls: newMemoryPool(byteCount * 5 / 16), results: newMemoryPool(byteCount / 4), smallResults: newMemoryPool(byteCount / 32)}
 	b.slowUploads.parent, b.lowPriority = b.waiting, b.calls.newLowPriorityPool()
 	b.largeCalls, b.reads = b.lowPriority.newChildPool(b.calls.capacity*3/4), b.lowPriority.newChildPool(b.calls.capacity*3/4)
+	b.largeWrites = b.largeCalls.newLowPriorityPool()
 	return b
 }
 
@@ -103,7 +109,7 @@ func (b *memoryBudget) newBulkBudget(byteCount int) memoryBudget {
 	bulk := *b
 	bulk.largeMessages, bulk.calls = newMemoryPool(byteCount*3/8), newMemoryPool(byteCount/8)
 	bulk.mediumMessages, bulk.largeCalls, bulk.slowUploads, bulk.maxMessageWait = bulk.largeMessages, bulk.calls, nil, math.MaxInt64/2
-	bulk.reads, bulk.lowPriority = bulk.calls, bulk.calls
+	bulk.reads, bulk.lowPriority, bulk.largeWrites = bulk.calls, bulk.calls, bulk.calls
 	return bulk
 }
 
@@ -120,7 +126,7 @@ func (s *Service) TakeMemoryShortage() (byteCount int) {
 
 // hasBlockedCall reports whether a call waits for one of the pools itself, and not for a connection's share of it.
 func (p *callPools) hasBlockedCall() bool {
-	return p.calls.isBlocking() || p.lowPriority.isBlocking() || p.largeCalls.isBlocking() || p.reads.isBlocking() || p.results.isBlocking() || p.smallResults.isBlocking()
+	return p.calls.isBlocking() || p.lowPriority.isBlocking() || p.largeCalls.isBlocking() || p.largeWrites.isBlocking() || p.reads.isBlocking() || p.results.isBlocking() || p.smallResults.isBlocking()
 }
 
 // hasBlockedReservation adds to hasBlockedCall the pools of messages, which their calls also keep until the reply is sent.

@@ -122,3 +122,17 @@ func TestFewerLargeCallsStartWhileTheHeapIsShort(t *testing.T) {
 	require.Equal(t, countStartedCalls(20_000, false)/shortageChargeFactor, countStartedCalls(20_000, true))
 	require.Equal(t, countStartedCalls(100, false), countStartedCalls(100, true))
 }
+
+func TestLargeWritesThatWaitLeaveMemoryForLargeReads(t *testing.T) {
+	const largeBytes = 16 << 10
+	budget := newMemoryBudget(32 << 20)
+	for range 8 {
+		for pool, ok := budget.newConnectionShares().getCallPool(1, largeBytes, true), true; ok; {
+			_, ok = pool.tryReserve(largeBytes)
+		}
+	}
+	go budget.newConnectionShares().getCallPool(1, largeBytes, true).waitToReserve(t.Context(), largeBytes)
+	require.Eventually(t, budget.hasBlockedCall, time.Minute, time.Millisecond)
+	_, ok := budget.newConnectionShares().getCallPool(1, largeBytes, false).tryReserve(largeBytes)
+	require.True(t, ok)
+}

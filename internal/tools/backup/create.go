@@ -116,7 +116,7 @@ func (c *Cluster) openGroups(ctx context.Context, directory string, options Opti
 	} else if last := groups[len(groups)-1]; last >= int(c.Status.GroupCount) {
 		return nil, errors.Join(fmt.Errorf("the backup has group %d, which the endpoint does not know; repeat the command", last), c.staleStatusErr)
 	}
-	version := getFormatVersion(int(c.Status.ShardCount))
+	version := getFormatVersion(c.Status)
 	if len(stored) > 0 { // An earlier release may have begun the backup.
 		version = stored[0].Version
 	}

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/tools/objectstore"
@@ -29,9 +30,10 @@ const (
 	manifestFileName = "manifest.json"
 )
 
-// getFormatVersion returns that of a new backup.
-func getFormatVersion(shardCount int) int {
-	if shardCount > maxListedShardCount {
+// getFormatVersion returns that of a new backup. A cluster that can still roll back gets one that the fifth release reads.
+func getFormatVersion(cluster *adminv1.ClusterStatus) int {
+	isFinalized := slices.ContainsFunc(cluster.Members, func(member *adminv1.Member) bool { return member.Status.GetVersions().GetActive() >= wire.Version6 })
+	if isFinalized && cluster.ShardCount > maxListedShardCount {
 		return maxFormatVersion
 	}
 	return minWrittenVersion
