@@ -32,6 +32,20 @@ it still excused a partition's delay by the queue of an overloaded group.
 | old | 2 | 22,369 | 4 | 0 | 212 to 246 | 0 |
 | new | 5 | 8,922 | 3 | 0 | 238 to 287 | 1 |
 
+The final build, f45afef, then ran three times on such a host, without an old build beside it. Only `hot_overload` was verified, and kept its invariants.
+
+| scenario | passed | p99.99 by check | unknown outcomes | refused outside a burst |
+| --- | --- | --- | --- | --- |
+| `hot_overload` | 0 of 3 | 1.22 to 1.25 before the burst; **2.05, 2.90 and 3.34** after it | 1,977; 5,243; 257 | until 3 s after it |
+| `peak_faults` | 0 of 3 | 2.27, **4.33**, 2.41, 2.34; 2.27, **4.35**, 2.37, **4.45**; 2.29, 2.10, 2.39, **∞** | 0 | 0; 0; 29,795 |
+| `extra/client_stalls` | 3 of 3 | | 0 | 0 |
+
+The late trades of `peak_faults` came in episodes with fsyncs of 96 to 233 ms on [the shared disk](bugs/shared_disk_syncs.md), and its refusals in one during a replica's catch-up. Three runs of 2d37489 failed likewise, one with 32,135 refusals.
+Two runs of `hot_overload` still had late trades in second 15, after fsyncs of up to 116 and 137 ms. The third miss was not traced. Of six runs of 2d37489 that ended at second 17, one missed that check,
+so the new build may recover more slowly.
+
+`BenchmarkFullSize` had a p99.99 of 2.16, 2.08, 2.30 and 2.41 before, and 2.24, 2.31, 2.17 and 2.30 after, for seeds 1 to 4. No trade was refused.
+
 ## What remains
 
 Unknown outcomes are rarer, but not gone, and the simulator does not show the rest. The lasting refusals are [an open bug](bugs/chain_outlasts_burst.md).

@@ -6,5 +6,6 @@
 and the replicas hardly share their chains again, because derived reports still reach the oldest slots. The two episodes that were seen to end did so around a change of evaluator. Why the chain is that slow was not found.
 
 **Attempt.** A congested partition now refuses a call that cannot finish, and an overloaded group's queue no longer excuses the delay of its partitions.
+The refusals of three further bursts ended within 3 s, which is too few to show a gain.
 
 **Test.** None. The simulator recovers within a second, also with local hops of 4 and 8 ms.
