@@ -35,6 +35,6 @@ In the fourth run, the rebuilt node's region also had late trades for several se
 - **The size is bounded.** The largest store peaked at 18 GB after 15 minutes and at 20 GB after 30, as the receipts grew. Its sources had 5 to 7 GB free for the rebuild.
 - **The rebuild's gain is not isolated,** because the machines differed. In the first run one congested source served at a quarter of its rate.
 - **Sizes this small cannot show the restart's growth,** which [loading the point index](persistent-point-index.md) sets from about 100 million keys on. Most of these seconds are catch-up.
-- Below about 3.5 GB of free space the nodes stopped persisting their point index, as designed.
+- Below 3 GiB of free space the nodes stopped persisting their point index, as designed.
 
 [The trace of slow syncs](log-sync-stalls.md#the-disk-without-the-store) answers the third question.
