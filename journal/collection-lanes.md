@@ -30,13 +30,12 @@ A collection also freed only half of the garbage above its limit, so it could ke
 | Read the victims, and look up each row | A dead row has no entry in the point index that proves it dead, so each would cost a seek in the ordered index. |
 | Delay flushes above a hard limit of garbage | It turns free disk space into refused trades. A disk that is short of space already does that. |
 
-The first version ran the lanes together whenever the pacer did not make the collection wait. `cold_data` then failed three runs of three on a quiet host, each from about 106 to 111 s on, shortly after its first collection began:
-its three nodes nearly saturate one disk with reads, and one goroutine had never reached the rate that the policy permits. The lanes now take turns until the garbage is 1.5 times its limit.
+The first version ran the lanes together whenever the pacer did not make the collection wait. `cold_data` then failed three runs of three on a quiet host, shortly after its first collection began.
+I blamed the lanes, and made them take turns until the garbage is 1.5 times its limit. [The build without lanes fails there too,](bugs/cold_data_refusals.md) so that guess was at most partly right. The rule stays, because it leaves a store that keeps up as it was.
 
 ## Results
 
-`storagebench` with `-scale 0.7 -rate 30000 -memory-mib 256 -page-cache-mib 128 -windows 8 -window 50s`, once per build on each of two shared machines, with the first version.
-Its garbage was about 1.5 times the limit from the second interval on.
+`storagebench` with `-scale 0.7 -rate 30000 -memory-mib 256 -page-cache-mib 128 -windows 8 -window 50s`, once per build on each of three shared machines. A and B ran the first version, and C the final one.
 The space includes the ordered index, and the stored results of 300 s.
 
 | machine | build | space ÷ live data after each 50 s | mean trades/s | CPU per trade in the last 50 s, µs |
@@ -45,6 +44,7 @@ The space includes the ordered index, and the stored results of 300 s.
 | A | after | 1.53, 1.71, 1.74, 1.98, 1.85, 1.96, 1.83, 1.82 | 22,500 | 222 |
 | B | after | 1.52, 1.62, 1.86, 1.84, 1.82, 1.77, 1.83, 1.89 | 26,800 | 160 |
 | B | before | 1.58, 1.94, 2.17, 2.29, 2.59, 2.51, 2.71, 2.51 | 22,700 | 170 |
+| C | after | 1.42, 1.84, 1.78, 1.85, 1.78, 1.83, 1.90, 1.87 | 21,500 | 237 |
 
 The size now levels off after 150 s. More passes cost CPU time, a fifth more per trade on A; on B the machine's drift hides it. Each lane holds a few MiB, so a lane needs 64 MiB of the budget.
 

@@ -16,7 +16,16 @@ The write buffer filled, and execution stopped.
 | Before | 82,531; 63,452; 80,524 | 2,556; 738; 957 ms | 7,657, at that commit and in three earlier episodes; 0; 0 |
 | After | 874; 760; 451 | 157; 121; 104 ms | 568, about 20 s before that commit and not traced; 0; 0 |
 
-The full scenario and `cold_steady.toml` were not run again.
+Later runs of the full scenario on a 32-core host all failed, mostly from shortly after the first collection begins, which by arithmetic is near second 95. Only the first was verified, and kept every invariant.
+
+| build | the host's CPU wait, s | p99.99 | refused trades |
+| --- | --- | --- | --- |
+| [Lanes](../collection-lanes.md) that always run together | 16; 9; 2 | ∞; ∞; 7.46 | 30,881; 17,349; 0 |
+| Lanes that take turns | 653 | 3.73 | 0 |
+| 2d37489, without lanes | 276 | ∞ | 10,184 |
+
+In the worst seconds execution lagged by 130 to 330 ms, while most syncs took under 40 ms. The likely cause is that three nodes collect at once on a disk that their reads nearly saturate, and that a collection's
+minimum rate doubles every few seconds in a store this small. The reads were not measured in these runs, and a slower rise of that rate is untried.
 
 **Open.** A disk that cannot serve its reads causes `OVERLOADED`, and a read that misses the cache adds the disk's latency to its trade. Fewer reads would be speed work.
 

@@ -4,6 +4,6 @@
 
 **Cause.** Flushes wait while level 0 exceeds a quarter of the free space. The rate of compactions rises with the depth of level 0, which then could not grow, and stayed at 3 MB/s.
 
-**Fix.** The condition that stops flushes also gives compactions their urgent rate.
+**Fix.** The condition that stops flushes also gives compactions their urgent rate. The first case then passed three runs of three. One of them still refused writes for 3 s, because the rate rises only once flushes wait.
 
 **Test.** `lsm.TestCompactionThatFlushesWaitForRunsAtTheUrgentRate`.
