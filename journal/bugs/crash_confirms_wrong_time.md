@@ -15,6 +15,7 @@ which spread and outlasted that node. Each node now also says whether its own gr
 
 **What remains.** A node that has never heard enough other groups since its start trusts its own group. That takes wrong clocks on most of group 0, and half of the groups down in every region; before version 6, in its own region.
 Refusing there would stop conditions on time in every restart during such an outage, although all clocks are correct. `clock.TestStartWithoutTheOtherGroupsConfirmsNoWrongClocksOfGroup0` is expected to fail.
+The check also counts groups and not clocks, so by the code four of nine clocks confirm a wrong time if they are equally wrong, and are the majorities of two groups.
 
 **Cost.** One byte per heartbeat. A refusal outlasts the correction of the clocks while half of the groups are down.
 
