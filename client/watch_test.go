@@ -27,20 +27,30 @@ import (
 type feedNode struct {
 	apitest.Backend
 	isDown atomic.Bool
+	// sendsHeartbeats omits the transactions.
+	sendsHeartbeats bool
 }
 
 func (n *feedNode) Watch(ctx context.Context, request *pb.WatchRequest, send func(*pb.WatchResponse) error) *pb.Error {
 	for token := request.GetAfterToken(); ctx.Err() == nil && !n.isDown.Load(); time.Sleep(20 * time.Millisecond) {
 		token = fmt.Sprint(token, n.Identity.Region)
+		if n.sendsHeartbeats {
+			_ = send(&pb.WatchResponse{Token: token})
+			continue
+		}
 		transaction := &pb.Transaction{Position: txn.NewPosition(uint64(len(token)), 0).String(), RequestId: txn.NewRequestID(time.Now(), 0, 0).String()}
 		_ = send(&pb.WatchResponse{Token: token, Transactions: []*pb.Transaction{transaction}}) // ctx ends with the stream.
 	}
 	return &pb.Error{Code: pb.Error_UNAVAILABLE, Outcome: pb.Error_NOT_COMMITTED}
 }
 
-func TestWatchReturnsToItsRegion(t *testing.T) {
+func TestWatchReturnsToItsRegion(t *testing.T) { requireReturnToRegion(t, false) }
+
+func TestIdleWatchReturnsToItsRegion(t *testing.T) { requireReturnToRegion(t, true) }
+
+func requireReturnToRegion(t *testing.T, sendsHeartbeats bool) {
 	startNode := func(region string) (*feedNode, []string) {
-		node := &feedNode{Backend: apitest.Backend{Identity: api.Identity{Name: region, StandbyName: region, Region: region, ClusterID: "id"}}}
+		node := &feedNode{sendsHeartbeats: sendsHeartbeats, Backend: apitest.Backend{Identity: api.Identity{Name: region, StandbyName: region, Region: region, ClusterID: "id"}}}
 		return node, []string{apitest.StartServer(t, apitest.Listen(t), node).Address}
 	}
 	local, endpoints := startNode("L")
@@ -52,8 +62,12 @@ func TestWatchReturnsToItsRegion(t *testing.T) {
 	var token string
 	for batch, err := range c.Watch(ctx, client.WatchOptions{}) {
 		require.NoError(t, err)
-		require.NotEmpty(t, batch.Transactions)
-		require.Equal(t, token, batch.Token[:len(batch.Token)-len(batch.Transactions)], "a response is repeated or missing")
+		if sendsHeartbeats {
+			require.True(t, len(batch.Token) > len(token) && strings.HasPrefix(batch.Token, token), "%q does not resume %q", batch.Token, token)
+		} else {
+			require.NotEmpty(t, batch.Transactions)
+			require.Equal(t, token, batch.Token[:len(batch.Token)-len(batch.Transactions)], "a response is repeated or missing")
+		}
 		for index, transaction := range batch.Transactions {
 			require.Equal(t, txn.NewPosition(uint64(len(token)+index+1), 0).String(), transaction.Position.String())
 		}

@@ -64,6 +64,13 @@ func TestFreezeSkipsNoJoiningGroupThatAnEarlierReleaseMayActivate(t *testing.T) 
 		store := cluster.NewStore(outageCoordinator{newMockCoordinator(0), cluster.NewGateKey(3)}, layout)
 		addJoiningGroup(t, store, cluster.FirstVersion)
 		require.ErrorContains(t, setFrozen(t.Context(), store, true), "group 3: the group is down")
+		_, err := store.UpdateState(t.Context(), func(state *cluster.State) error {
+			require.NoError(t, cluster.CancelChange(state))
+			cluster.AdvanceChange(state)
+			return nil
+		})
+		require.NoError(t, err)
+		require.NoError(t, setFrozen(t.Context(), store, true), "the change that adds group 3 is canceled")
 	})
 }
 

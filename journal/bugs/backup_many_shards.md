@@ -6,7 +6,7 @@
 from each of two replicas, a map of votes and 200 bytes of the manifest, even if it was empty.
 
 **Fix.** A manifest of over 16,384 shards is rewritten only once its new parts are as large as itself, or when it is complete. An interrupted command repeats those parts.
-A run of empty shards takes one message if the command asks for that, and empty shards share their votes. A backup of over 65,536 shards has format 4, whose manifest lists the empty ones in runs.
+A run of empty shards takes one message if the command asks for that, and empty shards share their votes. Once version 6 is active, a backup of over 65,536 shards has format 4, whose manifest lists the empty ones in runs.
 
 One run of each, with one key, three servers and a loaded host. The last two rows ran one after the other.
 

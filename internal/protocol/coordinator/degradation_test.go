@@ -80,6 +80,20 @@ func TestSustainedLoadUsesNoneOfTheBurstBudgetAndAddsToIt(t *testing.T) {
 	}
 }
 
+func TestSustainedLoadAbsorbsABurstGradually(t *testing.T) {
+	baseWindow := coordinator.DefaultTuning.BaseWindow
+	load := baseWindow / 4
+	// absorbedLoad is the part of load that counts as sustained after 100 ms: 1,536 × (1 - exp(-0.1/1.5)).
+	const absorbedLoad = 99
+	h := newHarness(t)
+	h.context.View.CoordinatorCount = 8 * topology.MaxRegionCount
+	h.runFor(time.Second)
+	h.flushOutput()
+	h.announceLoad(load, wire.Healthy)
+	h.runFor(100 * time.Millisecond)
+	require.Equal(t, baseWindow-baseWindow*(load-absorbedLoad)/(baseWindow/2+absorbedLoad), len(h.fillWindow()))
+}
+
 func TestBurstWindowStaysSmallWhileCallsWaitAlthoughTheLoadDecays(t *testing.T) {
 	h := newHarness(t)
 	h.runFor(time.Second)

@@ -35,7 +35,7 @@ func countCopiedKeys(m *Mover, rowBytes int, duration time.Duration) (keyCount i
 
 func TestFlowsBoundTheKeysPerSecondOfOneSource(t *testing.T) {
 	m := newIdleMover()
-	countCopiedKeys(m, 100, 3*time.Second)
+	countCopiedKeys(m, 100, 1300*time.Millisecond)
 	require.InEpsilon(t, maxKeysPerSecond, countCopiedKeys(m, 100, time.Second), 0.03)
 	m.view.Health[0] = wire.Silent
 	require.InEpsilon(t, degradedKeysPerSecond, countCopiedKeys(m, 100, time.Second), 0.03)
@@ -44,13 +44,13 @@ func TestFlowsBoundTheKeysPerSecondOfOneSource(t *testing.T) {
 func TestFlowStaysBelowTheRateThatOverloadedItsGroup(t *testing.T) {
 	const rowBytes = 2000
 	m := newIdleMover()
-	countCopiedKeys(m, rowBytes, 4*time.Second)
+	countCopiedKeys(m, rowBytes, 2*time.Second)
 	idleCount := countCopiedKeys(m, rowBytes, time.Second)
 	require.Greater(t, idleCount*rowBytes, 100_000_000)
 	m.view.Groups[0].QueueDelay = 2 * maxDelay
 	require.Less(t, countCopiedKeys(m, rowBytes, time.Second)*rowBytes, minRate)
 	m.view.Groups[0].QueueDelay = 0
-	countCopiedKeys(m, rowBytes, 1600*time.Millisecond)
+	countCopiedKeys(m, rowBytes, time.Second)
 	recoveredCount := countCopiedKeys(m, rowBytes, time.Second)
 	require.Greater(t, recoveredCount, idleCount/2)
 	require.Less(t, recoveredCount, idleCount*3/4)
