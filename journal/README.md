@@ -121,6 +121,7 @@ those commits tried and removed survive only as their descriptions here.
 - [The main job at full size](full-size.md)
 - [Where CPU time rose after 35f793f](cpu-regressions.md)
 - [One host, against the fifth release](against-the-fifth-release.md)
+- [The cost of the fixes at the limits of load and data](cost-of-the-limit-fixes.md)
 - [Runs of the third release](third-release-runs.md)
 - [Runs of the fifth release](fifth-release-runs.md)
 - [What the fixes of version 6 cost](cost-of-version-6.md)

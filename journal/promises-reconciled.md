@@ -14,10 +14,10 @@ The rule was to fix the product or list the bug, and never to weaken a promise.
 | Every transaction is strictly serializable | Snapshot reads, and their wrong `OVERLOADED` | The README names the option, and the code is fixed |
 | Any minority may be lost; any bad checksum stops a node | The limit on old copies; a damaged final record | Each statement links to its exception. Neither can be removed |
 | A connected majority commits | Relayed majorities and split votes | Mostly fixed; the rest is a known issue |
-| No call fails because of a change of the groups | `growth.toml` | See the known issues |
-| Only a small memory budget can be exceeded | The sum of the limits | See [Memory](../docs/performance.md#memory) |
-| The point index takes 20 bytes per key | 1% in the sizing guide | See [Sizing](../docs/performance.md#sizing-for-40-tb) |
-| A brief stall causes no refusal; `timeoutMs` bounds a call | A stall near the capacity; a large message that waits for memory | See the known issues |
+| No call fails because of a change of the groups | `growth.toml` | [Fixed](bugs/copy_overloads_destination.md): it passed three runs of three on a quiet host |
+| Only a small memory budget can be exceeded | The sum of the limits | Fixed: a node [enforces the sum](memory-bound.md) |
+| The point index takes 20 bytes per key | 1% in the sizing guide | The [guide](../docs/performance.md#sizing-for-40-tb) was wrong, and is corrected |
+| A brief stall causes no refusal; `timeoutMs` bounds a call | A stall near the capacity; a large message that waits for memory | The first is [fixed in the simulator](bugs/stall_near_capacity.md); the second is a known issue |
 | Large requests delay no small one | Writes under 256 KiB | A known issue |
 | The start of a default watch | The comment in the proto file | Fixed in the clients, and both texts agree |
 | Any node can roll back until `finalize` | A failed `finalize` | The help says so. A minority's rollback is a known issue |
