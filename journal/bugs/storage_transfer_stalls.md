@@ -7,8 +7,8 @@ Pruning then called the base damaged, and truncated reads of manifests delayed t
 
 **Cause.** The only timeout covered the wait for a response's headers, no call had a context, and the library repeats a request but not its response's body.
 
-**Fix.** The transport ends a request after 20 s without a byte in either direction. One loop repeats every request for 45 s after its first failure, or six times until any request has succeeded,
-so that a wrong endpoint is still reported in seconds. A download continues with a range of the same ETag, an upload with its part, and a listing with its page.
+**Fix.** The transport ends a request after 20 s without a byte in either direction. One loop repeats every request for 45 s after its first failure.
+A download continues with a range of the same ETag, an upload with its part, and a listing with its page.
 If the response to the completion of an upload is lost, a random name in the object's metadata shows whether that succeeded. The caller's context reaches every request.
 
 The library's own repetitions are off: they omit its requests for the region and the credentials, and two loops would multiply. Its listing iterator is unused, because it ends without an error

@@ -59,10 +59,10 @@ func (c *credentialChain) RetrieveWithCredContext(request *credentials.CredConte
 	}
 	if c.current = nil; len(failures) > 0 {
 		err := errors.New("no credentials: " + strings.Join(failures, "; "))
-		if _, hasRole := c.sources[len(c.sources)-1].Provider.(*credentials.IAM); !hasRole { // The service of a role can have an outage.
-			err = settingError{err}
+		if _, hasRole := c.sources[len(c.sources)-1].Provider.(*credentials.IAM); hasRole {
+			return credentials.Value{}, roleError{err}
 		}
-		return credentials.Value{}, err
+		return credentials.Value{}, settingError{err}
 	}
 	return credentials.Value{SignerType: credentials.SignatureAnonymous}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -42,8 +43,10 @@ func TestCredentialsAreUsedOrTheirErrorIsReported(t *testing.T) {
 						http.NotFound(writer, request)
 					}
 				}
+				startedAt := time.Now()
 				err := WriteFile(t.Context(), testPath, nil)
 				if test.expectedError != "" {
+					require.Less(t, time.Since(startedAt), 5*time.Second)
 					require.ErrorContains(t, err, test.expectedError)
 					require.Equal(t, name == "failed container", IsTransient(err))
 					require.Empty(t, authorizations)

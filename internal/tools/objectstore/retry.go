@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -18,8 +19,9 @@ const (
 	retryTimeout = 45 * time.Second
 	// minAttemptCount applies to a slow upload, of which one attempt can outlast retryTimeout.
 	minAttemptCount = 3
-	// maxInitialAttemptCount applies until a request has succeeded, so that a wrong endpoint is reported soon.
-	maxInitialAttemptCount       = 6
+	// Until a request has succeeded, a failure of TLS or of the credentials is returned after initialAttemptCount attempts.
+	// Any other is then logged, because a wrong endpoint looks like an outage.
+	initialAttemptCount          = 6
 	minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 2 * time.Second
 )
 
@@ -36,12 +38,19 @@ var (
 // settingError is caused by the location or the environment, so no repetition can succeed.
 type settingError struct{ error }
 
+// roleError is a failure to get the credentials of a role, whose service may be down or may not exist.
+type roleError struct{ error }
+
 // IsTransient reports whether err is an error of this package that an outage of S3 can cause.
 // A request is also repeated after a failure of TLS, but one that has outlasted those attempts is due to a setting.
 func IsTransient(err error) bool {
 	pathError, isOfStorage := errors.AsType[*fs.PathError](err)
+	return isOfStorage && !IsLocal(pathError.Path) && isRetryable(pathError.Err) && !isTLSFailure(err)
+}
+
+func isTLSFailure(err error) bool {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return isOfStorage && !IsLocal(pathError.Path) && isRetryable(pathError.Err) && !isUntrusted && !errors.Is(err, http.ErrSchemeMismatch)
+	return isUntrusted || errors.Is(err, http.ErrSchemeMismatch)
 }
 
 func isRetryable(err error) bool {
@@ -65,8 +74,13 @@ func (c *client) retryCall(ctx context.Context, call func() error) error {
 		case ctx.Err() != nil:
 		case attemptCount == 1 && (isRetryable(err) || minio.ToErrorResponse(err).Region != ""): // The library adopts the region of an error.
 			failingSince = time.Now()
-		case !isRetryable(err), attemptCount >= minAttemptCount && time.Since(failingSince) >= retryTimeout, attemptCount >= maxInitialAttemptCount && !c.hasSucceeded.Load():
+		case !isRetryable(err), attemptCount >= minAttemptCount && time.Since(failingSince) >= retryTimeout:
 			return err
+		case attemptCount == initialAttemptCount && !c.hasSucceeded.Load():
+			if _, isOfRole := errors.AsType[roleError](err); isOfRole || isTLSFailure(err) {
+				return err
+			}
+			slog.WarnContext(ctx, "the storage is down, or AWS_ENDPOINT_URL_S3 is wrong; the request is repeated", "timeout", retryTimeout, "error", err)
 		}
 		select {
 		case <-time.After(delay/2 + rand.N(delay/2)):

@@ -197,6 +197,30 @@ func TestOperationsEndInAnOutageAndWhenCanceled(t *testing.T) {
 	}
 }
 
+func TestFirstRequestSurvivesAnOutage(t *testing.T) {
+	for name, failRequest := range map[string]func(*mockStorage, http.ResponseWriter){
+		"status 503": func(_ *mockStorage, writer http.ResponseWriter) {
+			writeError(writer, http.StatusServiceUnavailable, "SlowDown")
+		},
+		"reset": func(*mockStorage, http.ResponseWriter) { panic(http.ErrAbortHandler) },
+		"stall": func(storage *mockStorage, _ http.ResponseWriter) { <-storage.done },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				storage, availableAt := startPipeStorage(t, nil), time.Now().Add(45*time.Second)
+				storage.intercept = func(writer http.ResponseWriter, request *http.Request) {
+					if time.Now().Before(availableAt) {
+						failRequest(storage, writer)
+					} else {
+						storage.serveRequest(writer, request)
+					}
+				}
+				require.NoError(t, WriteFile(t.Context(), testPath, nil))
+			})
+		})
+	}
+}
+
 func TestOnlyTransientErrorsAreRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		storage, availableAt := startPipeStorage(t, nil), time.Now().Add(retryTimeout/2)
@@ -209,10 +233,8 @@ func TestOnlyTransientErrorsAreRepeated(t *testing.T) {
 				storage.serveRequest(writer, request)
 			}
 		}
-		_, err := ReadFile(t.Context(), testPath)
-		require.ErrorContains(t, err, "SlowDown", "the endpoint may be wrong")
 		require.NoError(t, WriteFile(t.Context(), testPath, nil))
-		_, err = ReadFile(t.Context(), testPath)
+		_, err := ReadFile(t.Context(), testPath)
 		require.NoError(t, err)
 
 		startedAt := time.Now()
