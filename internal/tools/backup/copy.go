@@ -34,9 +34,10 @@ var ErrCutLost = errors.New("no further replica can serve the backup's state, wh
 // sends its digests of the same shards. A verified shard is final, whatever becomes of those replicas.
 type groupCopier struct {
 	Cluster
-	options   Options
-	directory string
-	meter     *progress.Meter
+	options    Options
+	directory  string
+	meter      *progress.Meter
+	releaseCut func(group int)
 	// estimatedBytes is the group's share of the meter's total.
 	estimatedBytes int64
 	// shards lists those of the group, in ascending order. It is nil until a replica has named them.
@@ -86,7 +87,7 @@ func (g *groupCopier) copyGroup(ctx context.Context) error {
 		return fmt.Errorf("group %d: %w", g.group.Index, err)
 	}
 	if err == nil || g.group.IsComplete && errors.Is(err, ErrCutLost) {
-		g.setLease(ctx, g.listReplicas(g.group.Index), g.manifest.Slot, 0)
+		g.releaseCut(g.group.Index)
 	}
 	if err != nil {
 		return fmt.Errorf("group %d: %w", g.group.Index, err)

@@ -71,7 +71,13 @@ func (c Cluster) Create(ctx context.Context, directory string, options Options) 
 	if err != nil {
 		return nil, err
 	}
-	if err := c.copyGroups(ctx, directory, manifests, options); err != nil {
+	releaseCut := func(group int) { c.setLease(context.WithoutCancel(ctx), c.listReplicas(group), manifests[0].Slot, 0) }
+	if !objectstore.IsLocal(directory) && len(options.Groups) == 0 {
+		var releaseCuts func()
+		releaseCut, releaseCuts = postponeReleases(releaseCut, len(manifests))
+		defer releaseCuts()
+	}
+	if err := c.copyGroups(ctx, directory, manifests, options, releaseCut); err != nil {
 		return nil, err
 	}
 	if err := publishManifests(ctx, directory, manifests, options.Groups); err != nil {
@@ -79,6 +85,20 @@ func (c Cluster) Create(ctx context.Context, directory string, options Options) 
 	}
 	m := mergeManifests(manifests)
 	return m, m.CheckShards()
+}
+
+// postponeReleases queues up to groupCount calls of releaseCut until runReleases. Without locks, two archivers can resume
+// one base. If each released the groups that it had finished first, neither could finish the others.
+func postponeReleases(releaseCut func(group int), groupCount int) (queueRelease func(group int), runReleases func()) {
+	groups := make(chan int, groupCount)
+	return func(group int) { groups <- group }, func() {
+		close(groups)
+		var releases sync.WaitGroup
+		for group := range groups {
+			releases.Go(func() { releaseCut(group) })
+		}
+		releases.Wait()
+	}
 }
 
 func prepareDirectory(ctx context.Context, directory string) error {
@@ -162,7 +182,7 @@ func (c *Cluster) findSlot(ctx context.Context, directory string, stored []*Mani
 	return c.prepareCut(ctx, options.Lease)
 }
 
-func (c Cluster) copyGroups(ctx context.Context, directory string, manifests []*Manifest, options Options) error {
+func (c Cluster) copyGroups(ctx context.Context, directory string, manifests []*Manifest, options Options, releaseCut func(group int)) error {
 	defer c.startLeaseRenewal(ctx, manifests[0].Slot, options.Lease)()
 	meter := progress.Start(options.Log, "copying", 0)
 	defer meter.Stop()
@@ -172,7 +192,7 @@ func (c Cluster) copyGroups(ctx context.Context, directory string, manifests []*
 	copies.Add(len(manifests))
 	failures := make([]error, len(manifests))
 	for index, m := range manifests {
-		copier := &groupCopier{Cluster: c, options: options, directory: directory, manifest: m, group: &m.Groups[0], meter: meter, activeGroupCount: &activeGroupCount}
+		copier := &groupCopier{Cluster: c, options: options, directory: directory, manifest: m, group: &m.Groups[0], meter: meter, activeGroupCount: &activeGroupCount, releaseCut: releaseCut}
 		workers.Go(func() {
 			failures[index] = copier.copyGroup(ctx)
 			copies.Done()
