@@ -180,6 +180,34 @@ func TestCrashingServerExitsWithFullLogPipe(t *testing.T) {
 	require.EqualError(t, p.waitForExit(), "exit status 2")
 }
 
+func TestCrashingServerExitsWithFullLogSocket(t *testing.T) {
+	if runtime.GOOS != "linux" || testing.Short() {
+		t.Skip("needs Linux, and takes over 5 s")
+	}
+	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	require.NoError(t, err)
+	syscall.CloseOnExec(descriptors[0])
+	syscall.CloseOnExec(descriptors[1])
+	reader, writer := os.NewFile(uintptr(descriptors[0]), "reader"), os.NewFile(uintptr(descriptors[1]), "writer")
+	t.Cleanup(func() { require.NoError(t, errors.Join(reader.Close(), writer.Close())) })
+	for err == nil {
+		err = syscall.Sendto(descriptors[1], make([]byte, 4096), syscall.MSG_DONTWAIT, nil)
+	}
+	require.ErrorIs(t, err, syscall.EAGAIN)
+	p := startServerProcess(t, 1024, writer)
+	waitUntilServersAnswer(t, p.Cluster.Cluster)
+
+	// Neither the full socket nor a pause ends a process that has not crashed.
+	require.NoError(t, p.command.Process.Signal(syscall.SIGSTOP))
+	time.Sleep(5500 * time.Millisecond)
+	require.NoError(t, p.command.Process.Signal(syscall.SIGCONT))
+	p.initCluster()
+	require.Empty(t, p.exited)
+
+	require.NoError(t, p.command.Process.Signal(syscall.SIGABRT))
+	require.EqualError(t, p.waitForExit(), "exit status 2")
+}
+
 func TestFailedServerExitsWithFullLogPipe(t *testing.T) {
 	require.EqualError(t, startServerProcess(t, 100, openFullPipe(t)).waitForExit(), "exit status 1")
 }

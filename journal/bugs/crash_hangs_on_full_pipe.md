@@ -8,7 +8,13 @@
 
 **Fix.** If descriptor 2 is a pipe, the process opens it again through `/proc` without blocking. Unlike a flag on the inherited descriptor, that affects no other writer. Log records keep the blocking one.
 
-**Cost.** The part of a trace that does not fit the pipe, 64 KiB by default, is lost unless its reader keeps up. A socket, such as journald's, cannot be opened again, and still blocks when it is full.
-A model-run test of the fix showed the same for a pipe that belongs to another user. Both are open: a flag on the inherited descriptor would also split the records of its other writers.
+A socket, such as journald's, and a pipe of another user cannot be opened again. For those, a thread outside the scheduler ends the process once no goroutine has run for 5 s
+while descriptor 2 is full. It counts its own wake-ups, so a pause of the process does not trigger it.
 
-**Test.** `TestCrashingServerExitsWithFullLogPipe` in `cmd/forestamp`.
+**Rejected.** A flag on the inherited descriptor would split the records of its other writers. A kernel timer that sends SIGKILL would also end a paused node,
+and a process that relays the trace is killed with its service or container.
+
+**Cost.** The part of a trace that does not fit is lost unless its reader keeps up; a pipe holds 64 KiB by default. The watchdog takes one thread and four wake-ups per second.
+The runtime prints the first line of a fatal error, unlike a panic, before it stops the goroutines. On a full socket those then run until the next garbage collection.
+
+**Tests.** `TestCrashingServerExitsWithFullLogPipe` and `TestCrashingServerExitsWithFullLogSocket` in `cmd/forestamp`.
