@@ -4,6 +4,9 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/server/host"
@@ -59,7 +62,7 @@ func (m *Monitor) GetNodeStatus() *adminv1.NodeStatus {
 		ExecutionLagMs:    convertToMilliseconds(published.ExecutionLag),
 		HeadroomMs:        convertToMilliseconds(published.Headroom),
 		InFlightCount:     uint32(published.InFlightCount),
-		Latency:           m.Metrics.GetRecentLatency(),
+		Latency:           convertLatency(m.Metrics.GetRecentLatency(), m.sources.Versions.GetActiveVersion()),
 		Clients:           m.ClientLoads.ListLoads(),
 		ClusterEpoch:      published.ClusterEpoch,
 		Frozen:            published.IsFrozen,
@@ -85,6 +88,15 @@ func (m *Monitor) GetNodeStatus() *adminv1.NodeStatus {
 			Partition: strconv.Quote(hot.Partition), QueueLength: uint32(hot.QueueLength)})
 	}
 	return status
+}
+
+// convertLatency returns latency, or before wire.Version6 a copy without FailuresPerS, since the status is also a message to peers.
+func convertLatency(latency *adminv1.Latency, activeVersion int) *adminv1.Latency {
+	if activeVersion < wire.Version6 {
+		latency = proto.CloneOf(latency)
+		latency.FailuresPerS = 0
+	}
+	return latency
 }
 
 // monitorHealth samples the storage metrics, which may block, and logs each

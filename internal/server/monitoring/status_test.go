@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/node"
 	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/api"
@@ -15,6 +16,7 @@ import (
 	"github.com/forestamp/forestamp/internal/server/replica"
 	"github.com/forestamp/forestamp/internal/server/scrub"
 	"github.com/forestamp/forestamp/internal/server/storage"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
 type manualClock struct {
@@ -62,4 +64,10 @@ func TestNodeIsNotReadyUntilItsIdentityIsCurrent(t *testing.T) {
 	require.False(t, m.isReady())
 	require.NoError(t, m.sources.Identity.CheckPeerIdentity(1, m.sources.Identity.GetEncodedIdentity()))
 	require.True(t, m.isReady())
+}
+
+func TestStatusHasAFailureRateOnlyFromVersion6(t *testing.T) {
+	latency := &adminv1.Latency{ResultsPerS: 1, FailuresPerS: 2}
+	require.EqualExportedValues(t, &adminv1.Latency{ResultsPerS: 1}, convertLatency(latency, wire.Version6-1))
+	require.EqualValues(t, 2, convertLatency(latency, wire.Version6).FailuresPerS)
 }
