@@ -22,3 +22,4 @@ required unreadiness in that layout, and was replaced.
 **Tests.** `simulation.TestNodeThatHearsNothingOfAWorkingGroupIsNotReady` relays through the region, the group and a direct link.
 `TestRandomBlockedLinks` now excuses a ready node only if every node sees an outage. Both fail without the fix.
 `TestOutageOfAWholeGroupLeavesTheOtherNodesReady` covers the opposite mistake.
+`TestNodeThatCannotHearOfAWorkingGroupIsNotReady` shows the open case, and is expected to fail.

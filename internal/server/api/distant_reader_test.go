@@ -116,3 +116,30 @@ func TestConcurrentUnreadRepliesKeepTheTimeoutOfOne(t *testing.T) {
 		require.True(t, node.service.IsMemoryFree())
 	})
 }
+
+// At 64 KiB per round trip, each of the four reads about 250 KB/s.
+func TestSlowReadersLeaveMemoryForLargeResults(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // In simulated time, until forwardWrites has returned.
+		node := startNodeInMemory(t, func(conn net.Conn) net.Conn {
+			delayed := delayedConn{conn, 250 * time.Millisecond, make(chan delayedWrite, 1<<12)}
+			go delayed.forwardWrites(t.Context())
+			return delayed
+		})
+		var readers errgroup.Group
+		for range 4 {
+			client := pb.NewForestampClient(node.dialWithOptions(grpc.WithStaticStreamWindowSize(1 << 16)))
+			readers.Go(func() error {
+				_, err := client.Commit(t.Context(), newSizedRead(1, testMemoryBytes/17, 60_000))
+				return err
+			})
+		}
+		time.Sleep(time.Second)
+		_, violation := pb.NewForestampClient(node.channel).Commit(t.Context(), newSizedRead(1, testMemoryBytes/32, 2000))
+		if violation != nil {
+			require.Equal(t, codes.ResourceExhausted, status.Code(violation))
+		}
+		require.NoError(t, readers.Wait())
+		knownbug.ExpectFailure(t, "slow_readers_hold_results", violation)
+	})
+}

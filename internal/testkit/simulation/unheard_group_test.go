@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -79,4 +81,23 @@ func TestOutageOfAWholeGroupLeavesTheOtherNodesReady(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Group 0 receives the same messages as after the crash of group 1.
+func TestNodeThatCannotHearOfAWorkingGroupIsNotReady(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 2), func(s *script) {
+		s.runFor(2 * time.Second)
+		reconnect := s.separateGroups([2]int{0, 1})
+		s.runFor(5 * time.Second)
+		refused := s.sendCall(s.getHost(0, 0), &call{request: s.newSourceIncrement()})
+		require.NotNil(t, s.waitForReply(refused).Err)
+		s.commitOnce(s.getHost(0, 1), s.newSourceIncrement())
+		var violation error
+		if s.getHost(0, 0).process.node.GetStatus().Ready {
+			violation = errors.New("a ready node refuses a request that another node commits")
+		}
+		knownbug.ExpectFailure(t, "ready_without_group_contact", violation)
+		reconnect()
+	})
 }
