@@ -27,12 +27,17 @@ type addressTable struct{ nodes sync.Map }
 
 // assignAddress starts a node of clusterID at address, and stops the earlier node of that address.
 func (a *addressTable) assignAddress(t *testing.T, address, clusterID string) *countingNode {
+	return a.assignIdentity(t, api.Identity{Name: address, ClusterID: clusterID})
+}
+
+// assignIdentity is assignAddress for the address identity.Name.
+func (a *addressTable) assignIdentity(t *testing.T, identity api.Identity) *countingNode {
 	n := new(countingNode)
-	n.Server = apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Identity: api.Identity{Name: address, ClusterID: clusterID}, Handle: func(call txn.Call) {
+	n.Server = apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Identity: identity, Handle: func(call txn.Call) {
 		n.callCount.Add(1)
 		apitest.CommitCall(call)
 	}})
-	if earlier, ok := a.nodes.Swap(address, n); ok {
+	if earlier, ok := a.nodes.Swap(identity.Name, n); ok {
 		earlier.(*countingNode).Stop()
 	}
 	return n
@@ -197,4 +202,43 @@ func TestFirstCallWaitsForAFallbackWhileTheRegionIsDrained(t *testing.T) {
 		}})
 	_, err := c.Put(t.Context(), "key", nil)
 	require.NoError(t, err)
+}
+
+func TestUnreachableAddressHoldsTheClientExceptInAMigration(t *testing.T) {
+	for name, test := range map[string]struct {
+		isFrozen        bool
+		sourceClusterID string
+		expectsMove     bool
+	}{
+		"migration":                 {true, "old", true},
+		"copy of a running cluster": {false, "old", false},
+		"unrelated cluster":         {true, "other", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var table addressTable
+			for _, address := range []string{"a:1", "b:1"} {
+				table.assignIdentity(t, api.Identity{Name: address, ClusterID: "old", IsFrozen: test.isFrozen})
+			}
+			c := connectClient(t, client.Options{Endpoints: []string{"a:1", "b:1"}, AttemptTimeout: time.Minute, Dialer: table.dialNode})
+			tryPut := func() bool {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				_, err := c.Put(ctx, "key", nil)
+				return err == nil
+			}
+			dropped, _ := table.nodes.Load("b:1")
+			require.Eventually(t, func() bool { return tryPut() && dropped.(*countingNode).callCount.Load() > 0 }, 30*time.Second, time.Millisecond)
+
+			moved := table.assignIdentity(t, api.Identity{Name: "a:1", ClusterID: "new", SourceClusterID: test.sourceClusterID})
+			moved.waitUntilRejected(t) // The other address still answers.
+			dropped.(*countingNode).Stop()
+			if test.expectsMove {
+				require.Eventually(t, func() bool { return tryPut() && moved.callCount.Load() > 0 }, 30*time.Second, time.Millisecond)
+			} else {
+				require.False(t, tryPut())
+				require.Zero(t, moved.callCount.Load())
+			}
+		})
+	}
 }

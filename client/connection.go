@@ -47,6 +47,8 @@ func (c *Client) maintainConnection(e *endpoint) {
 		c.mutex.Lock()
 		if e.isConnected {
 			backoff.Reset()
+		} else if !e.isDiscovered {
+			c.cluster.recordConnectionFailure(e.address)
 		}
 		e.recordSessionEnd(err, c.requestCount)
 		e.mayHaveMoved = !e.isDiscovered && e.isConnected && !errors.Is(err, errNoMessage)
@@ -108,7 +110,8 @@ func (c *Client) runStream(ctx context.Context, e *endpoint, onOpen func(apicode
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer func() { _ = conn.Close() }() // The channel may have closed it.
-	channel, err := grpc.NewClient("passthrough:///"+e.address, c.getDialOptions(e, conn)...)
+	var activity connectionActivity
+	channel, err := grpc.NewClient("passthrough:///"+e.address, c.getDialOptions(e, conn, &activity)...)
 	if err != nil {
 		return err
 	}
@@ -130,14 +133,15 @@ func (c *Client) runStream(ctx context.Context, e *endpoint, onOpen func(apicode
 		c.dialer.RecordHandshakeFailure(e.address, conn)
 	}
 	if err == nil && ctx.Err() == nil { // onOpen may have ended the session.
-		sender.Go(func() { c.runSender(ctx, e, stream) })
+		sender.Go(func() { c.runSender(ctx, e, stream, &activity) })
+		sender.Go(func() { cancel(c.detectDroppedConnection(ctx, e, channel, &activity)) })
 		err = c.runReceiver(e, stream)
 	}
 	return cmp.Or(context.Cause(ctx), err)
 }
 
 // getDialOptions returns the options of a channel whose only connection is conn.
-func (c *Client) getDialOptions(e *endpoint, conn net.Conn) []grpc.DialOption {
+func (c *Client) getDialOptions(e *endpoint, conn net.Conn, activity *connectionActivity) []grpc.DialOption {
 	transport := insecure.NewCredentials()
 	if c.options.TLS != nil {
 		transport = credentials.NewTLS(c.options.TLS)
@@ -150,7 +154,7 @@ func (c *Client) getDialOptions(e *endpoint, conn net.Conn) []grpc.DialOption {
 			}
 			return conn, nil
 		}),
-		grpc.WithTransportCredentials(observedCredentials{transport, func() { e.lastReadAt.Store(int64(c.getTime())) }}),
+		grpc.WithTransportCredentials(observedCredentials{transport, func() { e.lastReadAt.Store(activity.recordRead(c.getTime())) }}),
 		grpc.WithKeepaliveParams(c.getKeepaliveParameters()),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
@@ -202,7 +206,7 @@ func (c *Client) announceConnectionChange() {
 }
 
 // runSender sends the flushed batches of e. If that fails, the receiver learns why.
-func (c *Client) runSender(ctx context.Context, e *endpoint, stream grpc.ClientStream) {
+func (c *Client) runSender(ctx context.Context, e *endpoint, stream grpc.ClientStream, activity *connectionActivity) {
 	var (
 		batch   []outgoingCall
 		message apicodec.Message
@@ -228,8 +232,10 @@ func (c *Client) runSender(ctx context.Context, e *endpoint, stream grpc.ClientS
 		for _, call := range batch {
 			message.Data = apicodec.AppendCall(message.Data, call.Call, txn.RequestID(call.id), call.timeout)
 		}
-		if clear(batch); len(message.Data) > 0 && stream.SendMsg(&message) != nil {
-			return
+		if clear(batch); len(message.Data) > 0 {
+			if activity.isReplyAwaited.Store(true); stream.SendMsg(&message) != nil {
+				return
+			}
 		}
 		message.Reset()
 	}

@@ -34,9 +34,9 @@ func (s *sharedClusterID) getID() string {
 // recordNode follows a message in which e names its node. It may disconnect e.
 func (c *Client) recordNode(e *endpoint, header apicodec.Header) {
 	e.node, e.replicaAddresses = *header.Node, header.Node.ReplicaAddresses
-	c.cluster.recordRemovals(e.node.ClusterID, e.node.RemovedAddresses)
+	c.cluster.recordClusterState(header.Node)
 	if !e.isDiscovered {
-		c.cluster.recordID(e.address, e.node.ClusterID)
+		c.cluster.recordID(e.address, e.node.ClusterID, e.node.SourceClusterID)
 	} else if e.node.ClusterID == "" && header.IsUnavailable { // It may join any cluster. If available, it runs an earlier release.
 		e.endSession(errOtherCluster)
 	}
@@ -134,13 +134,16 @@ func (c *Client) discoverMoreReplicas(requestsPerSecond int, now time.Duration) 
 	}
 }
 
-// discoverAddedNodes connects to the nodes of the groups that were added to the cluster, in the region of e.
+// discoverAddedNodes connects to the nodes of the groups that were added to the cluster, in the region of e. With
+// DisableHedging it takes only listed addresses, which forgetRemovedNode may have dropped before a new node reused them.
 func (c *Client) discoverAddedNodes(e *endpoint) {
-	if c.options.DisableHedging || c.isClosed || e.isDiscovered && e.isFallback {
+	if c.isClosed || e.isDiscovered && e.isFallback {
 		return
 	}
 	for _, address := range e.node.AddedAddresses {
-		c.addDiscoveredEndpoint(address, e.isFallback).isAdded = true
+		if !c.options.DisableHedging || slices.Contains(c.options.Endpoints, address) || slices.Contains(c.options.FallbackEndpoints, address) {
+			c.addDiscoveredEndpoint(address, e.isFallback).isAdded = true
+		}
 	}
 }
 

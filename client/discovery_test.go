@@ -221,6 +221,28 @@ func TestClientUsesAddedNodesAndForgetsRemovedOnes(t *testing.T) {
 	commitUntil("the end of the removed endpoint", func() bool { return !slices.Contains(client.ListEndpointAddresses(c), removedAddress) })
 }
 
+func TestClientWithoutHedgingRedialsAListedAddressThatANewNodeHasReused(t *testing.T) {
+	var table addressTable
+	first := &growingNode{Backend: apitest.Backend{Handle: apitest.CommitCall}}
+	first.added.Store(new([]string))
+	first.removed.Store(&[]string{"reused:1"})
+	table.nodes.Store("a:1", &countingNode{Server: apitest.StartServer(t, apitest.Listen(t), first)})
+	table.assignAddress(t, "reused:1", "id").Stop()
+	c := connectClient(t, client.Options{Endpoints: []string{"a:1", "reused:1"}, DisableHedging: true, Dialer: table.dialNode})
+	commitUntil := func(description string, condition func() bool) {
+		require.Eventually(t, func() bool {
+			_, err := c.Put(t.Context(), "key", nil)
+			return err == nil && condition()
+		}, 30*time.Second, time.Millisecond, description)
+	}
+	commitUntil("the end of the removed endpoint", func() bool { return !slices.Contains(client.ListEndpointAddresses(c), "reused:1") })
+	added := table.assignAddress(t, "reused:1", "id")
+	first.removed.Store(new([]string))
+	first.added.Store(&[]string{"reused:1", "unlisted:1"})
+	commitUntil("a call to the added node", func() bool { return added.callCount.Load() > 0 })
+	require.NotContains(t, client.ListEndpointAddresses(c), "unlisted:1")
+}
+
 func TestClientFollowsAMigrationAfterTheRemovalOfAListedNode(t *testing.T) {
 	t.Run("stopped first", func(t *testing.T) { migrateAfterRemoval(t, true) })
 	t.Run("stopped last", func(t *testing.T) { migrateAfterRemoval(t, false) })

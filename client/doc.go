@@ -22,10 +22,11 @@
 // node that says it is unavailable while another is not. After an UNAVAILABLE refusal it tries up to two other nodes at once. Its request
 // IDs carry the cluster time, so the local clock may be wrong.
 //
-// A client stays in one cluster, and moves to another only once every listed address that has answered leads there. Until then it uses no
-// node of that other cluster, and none that has yet to join one. Its first call waits up to 250 ms for all Endpoints to answer. If none is
-// available, it waits up to 1.5 s for the fallbacks, and at most three quarters of AttemptTimeout. If they name different clusters, calls
-// are UNAVAILABLE until they agree.
+// A client stays in one cluster, and moves to another only once every listed address that answers leads there. An address that has
+// stopped answering keeps it from moving, except in a migration: the client has last seen its cluster frozen, and the other was restored
+// from that. Until it moves it uses no node of that other cluster, and none that has yet to join one. Its first call waits up to 250 ms
+// for all Endpoints to answer. If none is available, it waits up to 1.5 s for the fallbacks, and at most three quarters of AttemptTimeout.
+// If they name different clusters, calls are UNAVAILABLE until they agree.
 //
 // # Fallback regions
 //

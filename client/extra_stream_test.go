@@ -75,5 +75,5 @@ func TestBlackHoledStreamEndsWhileAnotherStreamAnswers(t *testing.T) {
 	}()
 	err = c.runStream(ctx, c.endpoints[0], func(apicodec.Header) { lastConn.Load().isDropping.Store(true) })
 	require.NoError(t, ctx.Err(), "the stream is still open")
-	require.Error(t, err)
+	require.ErrorIs(t, err, errNoMessage, "only the keepalive of gRPC has ended the stream, after 15 s")
 }

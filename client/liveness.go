@@ -2,11 +2,17 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+
+	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
 // maxTransferTimePerByte, with connectionTimeout, gives a value of 1 MiB the 10 s that a node allows for its transfer.
@@ -23,10 +29,52 @@ func (c *Client) getPongTimeout(e *endpoint) time.Duration {
 	return max(connectionTimeout, min(connectionTimeout+transferTime, c.options.AttemptTimeout))
 }
 
-// getKeepaliveParameters makes gRPC close one silent connection, which the session's pings miss while its other
-// streams answer. Time exceeds the interval of those pings, so a session with one stream sends no others.
+// getKeepaliveParameters makes gRPC close a dropped connection that carries no calls, which
+// detectDroppedConnection misses. Time exceeds the interval of those pings, so a session with one stream sends no others.
 func (c *Client) getKeepaliveParameters() keepalive.ClientParameters {
 	return keepalive.ClientParameters{Time: idlePingInterval + 2*idleTickInterval, Timeout: max(connectionTimeout, c.options.AttemptTimeout)}
+}
+
+// connectionActivity describes one of the connections of an endpoint.
+type connectionActivity struct {
+	lastReadAt     atomic.Int64 // A time.Duration.
+	isReplyAwaited atomic.Bool  // No byte has arrived since the last send.
+}
+
+// recordRead returns the new lastReadAt.
+func (a *connectionActivity) recordRead(now time.Duration) int64 {
+	a.lastReadAt.Store(int64(now))
+	a.isReplyAwaited.Store(false)
+	return int64(now)
+}
+
+// detectDroppedConnection returns an error when channel has fallen silent while other connections of e receive, which hides
+// that from the session's pings. It counts its own ticks, so that a pause of this process counts against no connection.
+func (c *Client) detectDroppedConnection(ctx context.Context, e *endpoint, channel *grpc.ClientConn, activity *connectionActivity) error {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ticks, timeout := time.Tick(idleTickInterval), c.getKeepaliveParameters().Timeout
+	for previousReadAt, silentTime := int64(0), time.Duration(0); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return nil
+		}
+		switch readAt := activity.lastReadAt.Load(); {
+		case readAt != previousReadAt:
+			previousReadAt, silentTime = readAt, 0
+		case silentTime >= timeout:
+			return fmt.Errorf("%w within %v on one of several connections", errNoMessage, timeout)
+		case silentTime > 0:
+			silentTime += idleTickInterval
+		case activity.isReplyAwaited.Load() && e.lastReadAt.Load() > readAt:
+			silentTime = idleTickInterval
+			// A call may rightly wait longer, but this has a response at once. Even an error proves that the connection works.
+			probes.Go(func() { _, _ = pb.NewForestampClient(channel).GetNode(ctx, &pb.GetNodeRequest{}) })
+		}
+	}
 }
 
 // isReceiving reports whether a pong may be queued behind a message that is arriving or being handled.

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -78,7 +79,7 @@ func (e *TokenExpiredError) Error() string { return "token expired: " + e.Messag
 
 // Watch yields each committed write once, whole and in position order. It resumes on another node after
 // any failure that may pass, for as long as ctx lasts. It ends with one error: the cause of ctx, ErrClosed,
-// a *TokenExpiredError, or a node's refusal of options or of the certificate.
+// a *TokenExpiredError, a node's refusal of options or of the certificate, or an untrusted certificate of all listed nodes.
 func (c *Client) Watch(ctx context.Context, options WatchOptions) iter.Seq2[*WatchBatch, error] {
 	calledAt := c.getTime()
 	return func(yield func(*WatchBatch, error) bool) {
@@ -162,16 +163,34 @@ func getFinalWatchError(err error) error {
 	return nil
 }
 
-// findCertificateRefusal returns the status with which a node has refused its last session because of the certificate, or nil.
-func (c *Client) findCertificateRefusal() error {
+// certificateAlerts holds the texts of the TLS alerts with which a node refuses a client's certificate. gRPC passes on only the text.
+var certificateAlerts = []string{"bad certificate", "certificate required", "expired certificate", "unknown certificate authority"}
+
+// findCertificateRefusal returns a status if a node has refused its last session because of the client's certificate, or if
+// the certificate of every listed node is untrusted. Otherwise it returns nil, since another cluster may have reused one address.
+func (c *Client) findCertificateRefusal() (untrusted error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	mayTrustNode := false
 	for _, e := range c.endpoints {
-		if failure, ok := errors.AsType[*connectionError](e.connectionErr); ok && failure.cause.Code() == codes.Unauthenticated {
+		failure, hasFailed := errors.AsType[*connectionError](e.connectionErr)
+		hasText := func(text string) bool { return hasFailed && strings.Contains(failure.cause.Message(), text) }
+		switch {
+		case hasFailed && failure.cause.Code() == codes.Unauthenticated:
 			return failure.cause.Err()
+		case slices.ContainsFunc(certificateAlerts, func(alert string) bool { return hasText("remote error: tls: " + alert) }):
+			return status.Error(codes.Unauthenticated, failure.Error())
+		case e.isDiscovered:
+		case hasText("tls: failed to verify certificate"):
+			untrusted = status.Error(codes.Unauthenticated, failure.Error())
+		default:
+			mayTrustNode = true
 		}
 	}
-	return nil
+	if mayTrustNode {
+		return nil
+	}
+	return untrusted
 }
 
 // pingEndpoints asks the nodes whether they are available, which a Client without calls learns only rarely.
@@ -238,7 +257,7 @@ func (c *Client) runWatchStream(
 		return err
 	}
 	defer func() { _ = conn.Close() }() // The channel may have closed it.
-	channel, err := grpc.NewClient("passthrough:///"+address, c.getDialOptions(e, conn)...)
+	channel, err := grpc.NewClient("passthrough:///"+address, c.getDialOptions(e, conn, new(connectionActivity))...)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,12 @@ package client_test
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
+	"io"
+	"log"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -211,5 +216,29 @@ func TestWatchEndsIfItsCertificateIsRefused(t *testing.T) {
 	defer cancel()
 	for _, err := range c.Watch(ctx, client.WatchOptions{}) {
 		require.EqualError(t, err, "watch refused: the role is unknown")
+	}
+}
+
+func TestWatchEndsIfACertificateIsOfAnotherAuthority(t *testing.T) {
+	node := httptest.NewUnstartedServer(nil)
+	node.EnableHTTP2, node.Config.ErrorLog = true, log.New(io.Discard, "", 0)
+	node.TLS = &tls.Config{ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: x509.NewCertPool()}
+	node.StartTLS()
+	defer node.Close()
+	authorities := x509.NewCertPool()
+	authorities.AddCert(node.Certificate())
+	for expectedError, config := range map[string]*tls.Config{
+		"failed to verify certificate": {RootCAs: x509.NewCertPool()},
+		"remote error: tls":            {RootCAs: authorities, Certificates: node.TLS.Certificates},
+	} {
+		c, err := client.New(client.Options{Endpoints: []string{node.Listener.Addr().String()}, TLS: config})
+		require.NoError(t, err)
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		for _, err := range c.Watch(ctx, client.WatchOptions{OnInterruption: func(error) {}}) {
+			require.ErrorContains(t, err, "watch refused")
+			require.ErrorContains(t, err, expectedError)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/api"
 	"github.com/forestamp/forestamp/internal/server/identity"
 	"github.com/forestamp/forestamp/internal/server/monitoring"
@@ -23,6 +24,7 @@ func (s *Server) GetIdentity() api.Identity {
 	described := api.Identity{
 		Name: s.Name, StandbyName: standby.Name, StandbyAddress: standby.ClientAddress, Region: standby.Region,
 		ClusterID: s.identity.GetClusterID(), Group: s.Layout.GetGroup(s.Self),
+		IsFrozen: s.driver.GetStatus().IsFrozen, SourceClusterID: admin.GetSourceClusterID(s.identity.GetRestore()),
 	}
 	for region := range s.Layout.RegionCount {
 		if replica := s.Layout.GetNode(region, described.Group); replica != s.Self {

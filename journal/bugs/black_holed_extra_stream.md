@@ -4,8 +4,11 @@
 
 **Cause.** The streams to one node share one ping and one time of the last message, so any stream's replies hid the silence of another, which went on taking calls.
 
-**Fix.** Each connection has gRPC's keepalive: a ping after 12 s of silence, with a timeout of 3 s or `AttemptTimeout` if that is longer. The end of one stream already reopens the session.
-gRPC permits no interval under 10 s, so calls on that stream rely on hedges and retries for about 15 s. It also makes the timeout the socket's `TCP_USER_TIMEOUT`.
-An idle extra connection costs one ping in 12 s.
+**Fix.** A connection that has sent a message, and has then received nothing for a second while another has, gets a `GetNode` call. If still no byte arrives within 3 s, or `AttemptTimeout`
+if that is longer, the session is reopened. In the test that takes 5 s. A ping on the stream would not do, because the session takes every pong for that of its own ping.
+
+The first fix was only gRPC's keepalive, which permits no interval under 10 s, and took 15 s. It remains for idle connections, and sets the socket's `TCP_USER_TIMEOUT`.
+
+**Cost.** One timer tick per connection and second, and one ping in 12 s on an idle extra connection. Until the session is reopened, calls on the dropped stream rely on hedges and retries.
 
 **Test.** `client.TestBlackHoledStreamEndsWhileAnotherStreamAnswers`.

@@ -65,6 +65,36 @@ class ClusterSelectionTest(unittest.IsolatedAsyncioTestCase):
         await own.wait_for_streams(1)
         self.assertTrue((await client.commit(WRITE)).committed)
 
+    async def move_one_of_two_addresses(self, is_frozen: bool, source_id: str) -> AsyncClient:
+        """Return a client of which one address leads to a cluster that was restored from source_id, and the other has stopped answering."""
+        client, (moved, dropped) = await self.start_client(["old", "old"], Options(attempt_timeout=0.5, max_attempts=1))
+        moved.identity.frozen = dropped.identity.frozen = is_frozen  # No stream has started yet.
+        await asyncio.gather(moved.has_stream.wait(), dropped.has_stream.wait())
+        while not await self.try_commit(client):
+            pass
+        moved.identity = pb.Node(name="0", cluster_id="new", source_cluster_id=source_id)
+        stream_count = moved.stream_count
+        while moved.stream_count < stream_count + 2:
+            await self.try_commit(client)
+        await dropped.server.stop(None)
+        return client
+
+    async def try_commit(self, client: AsyncClient) -> bool:
+        try:
+            return (await client.commit(WRITE)).committed
+        except (NotCommittedError, OutcomeUnknownError):
+            return False
+
+    async def test_client_follows_a_migration_past_an_unreachable_address(self) -> None:
+        client, deadline = await self.move_one_of_two_addresses(is_frozen=True, source_id="old"), time.monotonic() + 30
+        while not await self.try_commit(client):
+            self.assertLess(time.monotonic(), deadline)
+
+    async def test_unreachable_address_holds_the_client_without_a_migration(self) -> None:
+        clients = await asyncio.gather(self.move_one_of_two_addresses(False, "old"), self.move_one_of_two_addresses(True, "other"))
+        for _ in range(4):
+            self.assertEqual(await asyncio.gather(*map(self.try_commit, clients)), [False, False])
+
     async def test_new_client_refuses_addresses_of_two_clusters(self) -> None:
         client, nodes = await self.start_client(["first", "second"], Options(attempt_timeout=0.2, max_attempts=1))
         await asyncio.gather(*(node.wait_for_streams(3) for node in nodes))

@@ -1,9 +1,11 @@
 """The change feed of both clients against real servers."""
 
 import asyncio
+import os
 import socket
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 import unittest
@@ -11,6 +13,7 @@ from collections.abc import AsyncGenerator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, aclosing
 from datetime import datetime
+from pathlib import Path
 from typing import Any
 from unittest import mock
 
@@ -216,6 +219,40 @@ class WatchTest(unittest.TestCase):
         self.addCleanup(server.stop, None)
         with Client([f"127.0.0.1:{port}"]) as client, self.assertRaisesRegex(WatchError, "the role is unknown"):
             next(client.watch())
+
+    def require_watch_error(self, trusts_node: bool, timeout: float) -> None:
+        """Watch a server that requires a client certificate of its own authority, with one of another."""
+        temporary = tempfile.TemporaryDirectory()
+        self.addCleanup(temporary.cleanup)
+        directory, files = Path(temporary.name), {}
+        for authority in ("own", "other"):
+            (directory / authority).mkdir()
+            (directory / authority / "cluster.toml").write_text(
+                "regions = ['r']\n[[node]]\nname = 'n'\nregion = 'r'\ngroup = 0\n"
+                "client_address = '127.0.0.1:1'\npeer_address = '127.0.0.1:2'\nhttp_address = '127.0.0.1:3'"
+            )
+            for command in ("cert ca", "cert node", "cert client admin --role admin"):
+                subprocess.run([os.path.abspath(os.environ["FORESTAMP_BINARY"]), *command.split()], cwd=directory / authority, capture_output=True, check=True)
+            files[authority] = {path.name: path.read_bytes() for path in (directory / authority / "certs").iterdir()}
+        own, other, server = files["own"], files["other"], grpc.server(ThreadPoolExecutor(2))
+        port = server.add_secure_port("127.0.0.1:0", grpc.ssl_server_credentials([(own["node.n.key"], own["node.n.crt"])], own["ca.crt"], True))
+        server.start()
+        self.addCleanup(server.stop, None)
+        credentials = grpc.ssl_channel_credentials((own if trusts_node else other)["ca.crt"], other["client.admin.key"], other["client.admin.crt"])
+
+        async def read_batch() -> None:
+            async with AsyncClient([f"127.0.0.1:{port}"], Options(credentials=credentials)) as client:
+                await asyncio.wait_for(anext(client.watch()), timeout)
+
+        with self.assertRaisesRegex(WatchError, "certificate"):
+            asyncio.run(read_batch())
+
+    def test_node_of_another_authority_ends_the_watch(self) -> None:
+        self.require_watch_error(trusts_node=False, timeout=30)
+
+    def test_client_certificate_of_another_authority_ends_the_watch(self) -> None:
+        with self.assertRaises(asyncio.TimeoutError):  # The expected failure of the open bug watch_retries_foreign_certificate.
+            self.require_watch_error(trusts_node=True, timeout=2)
 
     def test_program_exits_with_an_open_watch(self) -> None:
         with ExitStack() as cleanups:

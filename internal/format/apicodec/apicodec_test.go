@@ -97,10 +97,10 @@ func TestResponseMatchesGeneratedCode(t *testing.T) {
 		{Err: &txn.Error{Code: txn.CodeOverloaded, Message: "busy", RetryAfter: 20 * time.Millisecond}},
 		{Err: &txn.Error{Code: txn.CodeExpired, IsNotAttempted: true}},
 	}
-	header := Header{ClusterTime: 7 * time.Second, Pong: true, Node: &Node{"a", "b", "b:1", "eu", "c", 2, []string{"d:1", "e:1"}, []string{"f:1"}, []string{"g:1"}}, IsUnavailable: true, CommitLatency: time.Second,
+	header := Header{ClusterTime: 7 * time.Second, Pong: true, Node: &Node{"a", "b", "b:1", "eu", "c", 2, []string{"d:1", "e:1"}, []string{"f:1"}, []string{"g:1"}, true, "h"}, IsUnavailable: true, CommitLatency: time.Second,
 		Acknowledgements: []Acknowledgement{{0, 2, time.Millisecond, true}, {9, 1, 0, false}}, IsLagging: true}
 	const expectedJSON = `{"clusterTimeUs": 7000000, "pong": true, "node": {"name": "a", "standbyName": "b", "standbyAddress": "b:1", "region": "eu", "clusterId": "c",
-		"group": 2, "replicaAddresses": ["d:1", "e:1"], "addedAddresses": ["f:1"], "removedAddresses": ["g:1"]},
+		"group": 2, "replicaAddresses": ["d:1", "e:1"], "addedAddresses": ["f:1"], "removedAddresses": ["g:1"], "frozen": true, "sourceClusterId": "h"},
 		"unavailable": true, "commitLatencyUs": 1000000,
 		"acknowledgements": [{"callCount": 2, "resultDueInUs": 1000, "resultCopied": true}, {"firstTag": 9, "callCount": 1}], "lagging": true, "replies": [
 		{"response": {"requestId": "` + testIDText + `", "committed": true, "versions": [{"key": "a", "before": 1, "after": "9223372036854775808"}],

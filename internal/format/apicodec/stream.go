@@ -84,6 +84,8 @@ type Node struct {
 	Name, StandbyName, StandbyAddress, Region, ClusterID string
 	Group                                                int
 	ReplicaAddresses, AddedAddresses, RemovedAddresses   []string
+	IsFrozen                                             bool
+	SourceClusterID                                      string
 }
 
 // Header holds the fields of a CommitStreamResponse other than its replies.
@@ -132,6 +134,7 @@ func AppendHeader(data []byte, header Header) []byte {
 	for _, address := range header.Node.RemovedAddresses {
 		data = appendString(data, 9, address)
 	}
+	data = appendString(appendFlag(data, 10, header.Node.IsFrozen), 11, header.Node.SourceClusterID)
 	return endMessage(data, offset)
 }
 
@@ -247,6 +250,10 @@ func decodeNode(message []byte, node *Node) error {
 			node.AddedAddresses = append(node.AddedAddresses, string(r.bytes))
 		case 9<<3 | bytesField:
 			node.RemovedAddresses = append(node.RemovedAddresses, string(r.bytes))
+		case 10<<3 | varintField:
+			node.IsFrozen = r.varint != 0
+		case 11<<3 | bytesField:
+			node.SourceClusterID = string(r.bytes)
 		}
 	}
 	return r.err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -25,6 +26,15 @@ func IsRestoring(restore *adminv1.Restore) bool {
 // GetRestoreID returns the txn.Call.RestoreID of the calls of restore.
 func GetRestoreID(restore *adminv1.Restore) string {
 	return fmt.Sprint(restore.GetSequence(), ":", restore.GetBackupId())
+}
+
+// GetSourceClusterID returns the cluster ID in the BackupId of restore, which may be nil, or "" unless it is complete.
+func GetSourceClusterID(restore *adminv1.Restore) string {
+	if restore.GetPhase() != adminv1.Restore_COMPLETE {
+		return ""
+	}
+	clusterID, _, _ := strings.Cut(restore.BackupId, "@")
+	return clusterID
 }
 
 // GetRestoreEpoch returns the txn.Call.RestoreEpoch of the calls that a node admits in state restore, which

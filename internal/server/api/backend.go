@@ -40,6 +40,8 @@ type Identity struct {
 	ReplicaAddresses []string
 	// These hold the client addresses of the region's nodes whose groups have been added since init, or removed.
 	AddedAddresses, RemovedAddresses []string
+	IsFrozen                         bool   // Group refuses writes.
+	SourceClusterID                  string // Of the backup that the cluster has completely restored, if any.
 }
 
 // Acknowledge tells the clients that their calls have been stamped. The Backend

@@ -142,6 +142,7 @@ func (s *Service) describeNode() *pb.GetNodeResponse {
 		Node: &pb.Node{
 			Name: identity.Name, StandbyName: identity.StandbyName, StandbyAddress: identity.StandbyAddress, Region: identity.Region, ClusterId: identity.ClusterID,
 			Group: uint32(identity.Group), ReplicaAddresses: identity.ReplicaAddresses, AddedAddresses: identity.AddedAddresses, RemovedAddresses: identity.RemovedAddresses,
+			Frozen: identity.IsFrozen, SourceClusterId: identity.SourceClusterID,
 		},
 		ClusterTimeUs:   s.backend.GetClusterTime().Microseconds(),
 		RequestId:       s.newRequestID().String(),

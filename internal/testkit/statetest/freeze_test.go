@@ -1,8 +1,10 @@
 package statetest
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -10,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -165,4 +168,44 @@ func TestDelayedUnfreezeDoesNotEndALaterFreeze(t *testing.T) {
 	_, err = node.SetFrozen(c.NewTimeoutContext(), &adminv1.SetFrozenRequest{GateVersions: gates.GateVersions})
 	require.ErrorContains(t, err, "another freeze or unfreeze has run meanwhile")
 	require.NotNil(t, waitForRefusal(c, 0, newIncrement()))
+}
+
+func TestClientFollowsAMigrationPastAnUnreachableAddress(t *testing.T) {
+	source := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 1, GroupCount: 2, OmitsHostSyncs: true})
+	target := &localclustertest.Cluster{Cluster: localclustertest.Start(t, localcluster.Options{RegionCount: 1, GroupCount: 1, OmitsHostSyncs: true}), T: t}
+	moved, dropped := source.GetConfig().Nodes[0].ClientAddress, source.GetConfig().Nodes[1].ClientAddress
+	var hasMoved atomic.Bool
+	committer, err := client.New(client.Options{Endpoints: []string{moved, dropped}, Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+		if address == moved && hasMoved.Load() {
+			address = target.GetConfig().Nodes[0].ClientAddress
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}})
+	require.NoError(t, err)
+	defer committer.Close()
+	usedAddresses := map[string]bool{}
+	require.Eventually(t, func() bool {
+		if result, err := committer.Commit(t.Context(), client.NewTxn().Get("key")); err == nil {
+			usedAddresses[result.FirstEndpoint] = true
+		}
+		return len(usedAddresses) == 2
+	}, time.Minute, time.Millisecond)
+
+	runCommand(source, "freeze")
+	directory := filepath.Join(t.TempDir(), "backup")
+	runCommand(source, "backup", directory)
+	runCommand(target, "restore", directory)
+	time.Sleep(time.Second) // A node reports a change with its next message, at most once per second.
+	for range 10 {
+		_, err = committer.Commit(t.Context(), newIncrement())
+		require.ErrorIs(t, err, client.ErrNotCommitted)
+	}
+	for _, node := range source.GetNodes() {
+		require.NoError(t, node.Crash())
+	}
+	hasMoved.Store(true)
+	require.Eventually(t, func() bool {
+		_, err := committer.Commit(t.Context(), client.NewTxn().Put("key", nil))
+		return err == nil
+	}, time.Minute, time.Millisecond)
 }

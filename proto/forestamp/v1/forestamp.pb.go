@@ -1957,8 +1957,12 @@ type Node struct {
 	// The client addresses of the region's nodes in the groups that have been added since init, and in those that have been removed.
 	AddedAddresses   []string `protobuf:"bytes,8,rep,name=added_addresses,json=addedAddresses,proto3" json:"added_addresses,omitempty"`
 	RemovedAddresses []string `protobuf:"bytes,9,rep,name=removed_addresses,json=removedAddresses,proto3" json:"removed_addresses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Whether the node's group is frozen, and the ID of the cluster whose backup this cluster has completely restored, if any.
+	// Together they identify the source and the destination of a migration.
+	Frozen          bool   `protobuf:"varint,10,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	SourceClusterId string `protobuf:"bytes,11,opt,name=source_cluster_id,json=sourceClusterId,proto3" json:"source_cluster_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -2052,6 +2056,20 @@ func (x *Node) GetRemovedAddresses() []string {
 		return x.RemovedAddresses
 	}
 	return nil
+}
+
+func (x *Node) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
+func (x *Node) GetSourceClusterId() string {
+	if x != nil {
+		return x.SourceClusterId
+	}
+	return ""
 }
 
 type GetNodeRequest struct {
@@ -3184,7 +3202,7 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12:\n" +
 	"\bresponse\x18\x02 \x01(\v2\x1c.forestamp.v1.CommitResponseH\x00R\bresponse\x12+\n" +
 	"\x05error\x18\x03 \x01(\v2\x13.forestamp.v1.ErrorH\x00R\x05errorB\t\n" +
-	"\aoutcome\"\xb6\x02\n" +
+	"\aoutcome\"\xfa\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fstandby_name\x18\x02 \x01(\tR\vstandbyName\x12'\n" +
@@ -3195,7 +3213,10 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\x05group\x18\x06 \x01(\rR\x05group\x12+\n" +
 	"\x11replica_addresses\x18\a \x03(\tR\x10replicaAddresses\x12'\n" +
 	"\x0fadded_addresses\x18\b \x03(\tR\x0eaddedAddresses\x12+\n" +
-	"\x11removed_addresses\x18\t \x03(\tR\x10removedAddresses\"\x10\n" +
+	"\x11removed_addresses\x18\t \x03(\tR\x10removedAddresses\x12\x16\n" +
+	"\x06frozen\x18\n" +
+	" \x01(\bR\x06frozen\x12*\n" +
+	"\x11source_cluster_id\x18\v \x01(\tR\x0fsourceClusterId\"\x10\n" +
 	"\x0eGetNodeRequest\"\xe8\x01\n" +
 	"\x0fGetNodeResponse\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.forestamp.v1.NodeR\x04node\x12&\n" +

@@ -94,7 +94,7 @@ class Node:
         self.call_count_since_failure = 0
         """The calls that the client has routed since the last attempt to connect has failed."""
         self.identity = pb.Node()
-        self.is_connected = self.is_lagging = self.is_unavailable = self.is_stalled = self.is_late = self.is_refused = False
+        self.is_connected = self.is_lagging = self.is_unavailable = self.is_stalled = self.is_late = self.is_refused = self.is_untrusted = False
         self.connection_error = f"connection to {address}: no message yet"
         self.round_trip = self.commit_latency = self.clock_offset = 0.0
         self.attempts: OrderedDict[int, Attempt] = OrderedDict()
@@ -178,7 +178,7 @@ class Node:
 
         def record_probe_failure(cause: str) -> None:
             nonlocal delay
-            delay, self._handshake_timeout_count, self.is_refused = MIN_REDIAL_DELAY, 0, False
+            delay, self._handshake_timeout_count, self.is_refused, self.is_untrusted = MIN_REDIAL_DELAY, 0, False, False
             self._record_failure(cause)
 
         while True:
@@ -206,6 +206,8 @@ class Node:
     def _record_failure(self, cause: str) -> None:
         self.is_connected, self.connection_error = False, f"connection to {self.address}: {cause}"
         self.is_first_connection_pending, self.call_count_since_failure = False, 0
+        if not self._has_received:
+            self._cluster.record_connection_failure(self.address)
 
     async def _run_stream(self, target: str) -> None:
         stream = Stream(self.address, target, self._options.credentials)
@@ -214,7 +216,7 @@ class Node:
         try:
             await next(asyncio.as_completed(tasks))
         finally:
-            self.is_connected, self.is_refused = False, stream.is_refused
+            self.is_connected, self.is_refused, self.is_untrusted = False, stream.is_refused, stream.is_untrusted
             for task in tasks:
                 task.cancel()
             stream.close()
@@ -285,9 +287,9 @@ class Node:
     def _handle_message(self, message: pb.CommitStreamResponse, now: float) -> None:
         if message.HasField("node"):
             self.identity, self.is_first_connection_pending = message.node, False
-            self._cluster.record_removals(message.node.cluster_id, message.node.removed_addresses)
+            self._cluster.record_cluster_state(message.node)
             if self.is_listed:
-                self._cluster.record_id(self.address, message.node.cluster_id)
+                self._cluster.record_id(self.address, message.node.cluster_id, message.node.source_cluster_id)
         self._cluster.check_id(self.identity.cluster_id, message.unavailable)
         self._heard_at, self._has_received = now, True
         self._record_cluster_time(message, now)

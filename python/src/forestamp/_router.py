@@ -74,8 +74,10 @@ class Router:
         return nodes
 
     def is_certificate_refused(self) -> bool:
-        """Return whether every node has failed, and one because of the certificate."""
-        return any(node.is_refused for node in self.nodes) and not any(node.is_connected or node.is_first_connection_pending for node in self.nodes)
+        """Return whether every node has failed, and one because of the client's certificate or all listed ones because of their own."""
+        if any(node.is_connected or node.is_first_connection_pending for node in self.nodes):
+            return False
+        return any(node.is_refused for node in self.nodes) or all(node.is_untrusted for node in self.nodes if node.is_listed)
 
     def describe_connections(self) -> str:
         return "".join(f"; {node.connection_error}" for node in self.nodes)

@@ -7,6 +7,7 @@ loop, and stops for about 200 iterations whenever a busy loop has let those fill
 import asyncio
 import contextlib
 import queue
+import re
 import threading
 from collections.abc import AsyncIterator, Callable, Iterator
 
@@ -23,6 +24,8 @@ _CHANNEL_OPTIONS: list[tuple[str, int | str]] = [
     # Otherwise a new channel inherits the connection, or the backoff, of the one that it replaces.
     ("grpc.use_local_subchannel_pool", 1),
 ]
+# gRPC passes on only the text of OpenSSL, of BoringSSL or of its own check of the host name.
+_UNTRUSTED_PATTERN = re.compile("certificate.verify.failed|is not in peer certificate|hostname verification", re.IGNORECASE)
 
 
 def open_channel(address: str, target: str, credentials: grpc.ChannelCredentials | None, overrides: dict[str, int | str]) -> grpc.Channel:
@@ -44,6 +47,8 @@ class Stream:
         self._is_written = asyncio.Event()
         self.is_refused = False
         """Set if the node has ended the stream because of the certificate."""
+        self.is_untrusted = False
+        """Set if the node's certificate has failed verification."""
         channel = open_channel(address, target, credentials, {})
         self._call = channel.stream_stream(
             "/forestamp.v1.Forestamp/CommitStream", pb.CommitStreamRequest.SerializeToString, pb.CommitStreamResponse.FromString
@@ -85,6 +90,7 @@ class Stream:
                 self._call_on_loop(self._responses.put_nowait, response)
         except grpc.RpcError as error:
             cause, self.is_refused = str(error.details()), error.code() == grpc.StatusCode.UNAUTHENTICATED
+            self.is_untrusted = _UNTRUSTED_PATTERN.search(cause) is not None
         finally:
             self._call_on_loop(self._responses.put_nowait, cause)
             channel.close()

@@ -231,26 +231,30 @@ class KeyVersion(_message.Message):
     def __init__(self, key: _Optional[str] = ..., before: _Optional[int] = ..., after: _Optional[int] = ...) -> None: ...
 
 class Node(_message.Message):
-    __slots__ = ["added_addresses", "cluster_id", "group", "name", "region", "removed_addresses", "replica_addresses", "standby_address", "standby_name"]
+    __slots__ = ["added_addresses", "cluster_id", "frozen", "group", "name", "region", "removed_addresses", "replica_addresses", "source_cluster_id", "standby_address", "standby_name"]
     ADDED_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    FROZEN_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
     REMOVED_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     REPLICA_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     STANDBY_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     STANDBY_NAME_FIELD_NUMBER: _ClassVar[int]
     added_addresses: _containers.RepeatedScalarFieldContainer[str]
     cluster_id: str
+    frozen: bool
     group: int
     name: str
     region: str
     removed_addresses: _containers.RepeatedScalarFieldContainer[str]
     replica_addresses: _containers.RepeatedScalarFieldContainer[str]
+    source_cluster_id: str
     standby_address: str
     standby_name: str
-    def __init__(self, name: _Optional[str] = ..., standby_name: _Optional[str] = ..., standby_address: _Optional[str] = ..., region: _Optional[str] = ..., cluster_id: _Optional[str] = ..., group: _Optional[int] = ..., replica_addresses: _Optional[_Iterable[str]] = ..., added_addresses: _Optional[_Iterable[str]] = ..., removed_addresses: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., standby_name: _Optional[str] = ..., standby_address: _Optional[str] = ..., region: _Optional[str] = ..., cluster_id: _Optional[str] = ..., group: _Optional[int] = ..., replica_addresses: _Optional[_Iterable[str]] = ..., added_addresses: _Optional[_Iterable[str]] = ..., removed_addresses: _Optional[_Iterable[str]] = ..., frozen: bool = ..., source_cluster_id: _Optional[str] = ...) -> None: ...
 
 class Operation(_message.Message):
     __slots__ = ["add", "delete", "delete_prefix", "get", "move", "put", "scan"]
