@@ -128,6 +128,29 @@ func TestReadOfAClosedSocketEndsWhileTheGateIsClosed(t *testing.T) {
 	}
 }
 
+// The server allocates the state of a connection as soon as it has accepted that.
+func TestAcceptWaitsWhileTheGateIsClosed(t *testing.T) {
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer socket.Close() //nolint:errcheck // It has no pending data.
+	sender, err := net.Dial("tcp", socket.Addr().String())
+	require.NoError(t, err)
+	defer sender.Close() //nolint:errcheck // It has sent nothing.
+	gate, accepted := new(testGate), make(chan net.Conn, 1)
+	gate.setClosed(true)
+	go func() {
+		connection, _ := GateListener(socket, gate).Accept() // A failure yields nil.
+		accepted <- connection
+	}()
+	require.Eventually(t, func() bool { return gate.refusedCount.Load() > 0 || len(accepted) > 0 }, time.Minute, time.Millisecond)
+	require.Empty(t, accepted)
+	gate.setClosed(false)
+	connection := (<-accepted).(*gatedConnection)
+	require.NoError(t, connection.Close())
+	require.Nil(t, connection.startRead())
+	require.Zero(t, gate.readCount.Load(), "a read that was admitted during Close is never finished")
+}
+
 func TestMemoryBoundClosesOnlyTheConnectionsBeyondIt(t *testing.T) {
 	const openCount = 20
 	limiter := NewLimiter(100)

@@ -122,7 +122,10 @@ func TestIndexFilesOfADiscardedFullStoreDoNotMatchItsSuccessor(t *testing.T) {
 	require.NoError(t, fileSystem.FillDisk(testDirectory))
 	require.NoError(t, target.Store.DiscardStore(outdated.AppliedSlot))
 	removeFillers(t, fileSystem)
-	writeIndexCheckpoint(t, target.Store)
+	// The space monitor deletes the index files until a write that waited for space has made its next attempt.
+	e := target.Store.engine.Load()
+	<-e.index.Built()
+	require.EventuallyWithT(t, func(c *assert.CollectT) { assert.NoError(c, e.writeCheckpoint(t.Context())) }, time.Minute, 10*time.Millisecond)
 	require.NoError(t, target.Close())
 	target = openTestStorage(t, options)
 	requireDiscarded(t, target, outdated.AppliedSlot)

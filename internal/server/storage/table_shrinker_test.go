@@ -371,10 +371,16 @@ func TestNearlyFullDiskCollectsDeletedRowsOutsideThePointIndex(t *testing.T) {
 // The deletions can free about 2.3 MiB each in the row files and in the ordered index, and the disk needs both.
 func TestDeletingTheNewestKeysEndsLowSpace(t *testing.T) {
 	t.Parallel()
+	t.Run("row files of 16 KiB", func(t *testing.T) { checkDeletionOfTheNewestKeys(t, 512<<10, 2<<20) })
+	t.Run("row files of 160 KiB", func(t *testing.T) { checkDeletionOfTheNewestKeys(t, 5<<20, 3584<<10) })
+}
+
+func checkDeletionOfTheNewestKeys(t *testing.T, minGarbageBytes, missingBytes int64) {
+	t.Parallel()
 	disk, err := faultfs.NewLimited(vfs.NewMem(), testDirectory, 64<<20)
 	require.NoError(t, err)
 	options := newCollectingOptions(disk)
-	options.minGarbageBytes = 5 << 20
+	options.minGarbageBytes = minGarbageBytes
 	storage := openTestStorage(t, options)
 	defer time.AfterFunc(4*time.Minute, storage.CancelSpaceWaits).Stop()
 	const batchKeyCount = 4000
@@ -398,7 +404,7 @@ func TestDeletingTheNewestKeysEndsLowSpace(t *testing.T) {
 	e.database.TestOnlyWaitForCleaning()
 	filler, err := disk.Create(disk.PathJoin(testDirectory, "filler"), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	require.NoError(t, filler.Preallocate(0, storage.disk.MeasureSpace(testDirectory).GetBytesAboveFloor(space.Snapshot)+3584<<10))
+	require.NoError(t, filler.Preallocate(0, storage.disk.MeasureSpace(testDirectory).GetBytesAboveFloor(space.Snapshot)+missingBytes))
 	rowBytes := storage.GetMetrics().RowBytes
 	for index := batchCount * 5 / 6; index < batchCount; index++ {
 		writeKeys(index, 0)

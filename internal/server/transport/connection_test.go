@@ -42,6 +42,7 @@ func TestStalledPeersShareTheQueueMemory(t *testing.T) {
 	frameCount := len(stalled[0].queue)
 	stalled[0].sendFrame(newFrame(make([]byte, 100)), 0)
 	require.Len(t, stalled[0].queue, frameCount+1, "a small frame is dropped")
+	transport.counters.queuedBytes.Add(queueBytes) // Small frames can exceed the total.
 	idle := connection{peer: &peer{transport: transport}, isDialing: true}
 	idle.sendFrame(large, 0)
 	require.Len(t, idle.queue, 1, "the frame for another peer is dropped")

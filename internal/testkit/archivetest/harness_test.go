@@ -74,7 +74,7 @@ var rangePattern = regexp.MustCompile(`from (\S+Z) to (\S+Z)`)
 
 type timeRange struct{ first, last time.Time }
 
-// listRanges returns the restorable ranges that include changes, or nil while the newest changes lack a verified base.
+// listRanges returns the restorable ranges, or nil while the newest changes lack a verified base.
 func (f *fixture) listRanges() (ranges []timeRange) {
 	output, err := f.runCommand("archive", "status", f.location)
 	if err != nil {
@@ -83,9 +83,7 @@ func (f *fixture) listRanges() (ranges []timeRange) {
 	for _, match := range rangePattern.FindAllStringSubmatch(output, -1) {
 		var next timeRange
 		require.NoError(f.T, errors.Join(next.first.UnmarshalText([]byte(match[1])), next.last.UnmarshalText([]byte(match[2]))))
-		if next.last.After(next.first) {
-			ranges = append(ranges, next)
-		}
+		ranges = append(ranges, next)
 	}
 	return ranges
 }

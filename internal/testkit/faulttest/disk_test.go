@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -165,6 +166,9 @@ func TestDiskUseFollowsLiveData(t *testing.T) {
 	const writtenBytes = 256 << 20
 	load.OverwriteValues(writtenBytes)
 	load.WaitUntil("the release of disk space", func() bool { return measureDirectorySize(load.GetNode(0).GetDataDirectory()) < writtenBytes/4 })
+	reserve, err := os.Stat(filepath.Join(load.GetNode(0).GetDataDirectory(), "RESERVE"))
+	require.NoError(t, err)
+	require.LessOrEqual(t, max(reserve.Size(), 512*reserve.Sys().(*syscall.Stat_t).Blocks), int64(33<<20), "the reserve exceeds its 32 MiB and their metadata")
 	load.ApplyToNodes((*localcluster.Node).Crash, 0)
 	load.ApplyToNodes((*localcluster.Node).Restart, 0)
 	load.CheckInvariants()

@@ -13,12 +13,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/testkit/faulttest"
 	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
+	"github.com/forestamp/forestamp/internal/tools/faultfs"
 	"github.com/forestamp/forestamp/internal/tools/localcluster"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -52,12 +54,18 @@ func startWithLargeStores(t *testing.T, changes ...func(*config.Cluster)) *fault
 	return load
 }
 
-// waitUntilFillerFits precedes a stop of outdatedNode. A filler bypasses the emulated limit, and beside the items' records it would
-// exceed the disk, so that not even the reserve would free a block for the start.
-func waitUntilFillerFits(load *faulttest.TradeLoad) {
-	load.WaitUntil("the deletion of the items' records", func() bool {
-		return load.GetMetric(outdatedNode, `forestamp_disk_usage_bytes{kind="records"}`) < 1<<20
-	})
+// restartBesideFiller starts outdatedNode after another program has taken fillerMiB of its disk, or all free space if that is less.
+// The space is measured because the filler bypasses the emulated limit. A snapshot then lacks about 10 MiB.
+func restartBesideFiller(load *faulttest.TradeLoad) {
+	const fillerMiB = 28
+	directory := load.GetNode(outdatedNode).GetDataDirectory()
+	disk, err := faultfs.NewLimited(vfs.Default, directory, smallDiskMiB<<20)
+	require.NoError(load.T, err)
+	usage, err := disk.GetDiskUsage(directory)
+	require.NoError(load.T, err)
+	fillerBytes := min(int(usage.AvailBytes), fillerMiB<<20)
+	require.NoError(load.T, os.WriteFile(filepath.Join(directory, "filler"), make([]byte, fillerBytes), 0o600))
+	load.ApplyToNodes((*localcluster.Node).Restart, outdatedNode)
 }
 
 func deleteItems(t *testing.T, load *faulttest.TradeLoad, count int) {
@@ -103,11 +111,8 @@ func TestSnapshotReplacesAStoreOfOverHalfTheDiskThroughAPowerLoss(t *testing.T) 
 }
 
 func TestReplicaReportsASnapshotThatDoesNotFitUntilKeysAreDeleted(t *testing.T) {
-	load := startWithLargeStores(t)
-	waitUntilFillerFits(load)
-	stopUntilOutdated(load, (*localcluster.Node).Crash)
-	require.NoError(t, os.WriteFile(filepath.Join(load.GetNode(outdatedNode).GetDataDirectory(), "filler"), make([]byte, 28<<20), 0o600))
-	load.ApplyToNodes((*localcluster.Node).Restart, outdatedNode)
+	load := startWithOutdatedReplica(t)
+	restartBesideFiller(load)
 	problem := regexp.MustCompile(`node r2n0 is rebuilding( and disk-full)?: it needs \d+ MiB more disk space for a snapshot of 5\d MiB`)
 	load.WaitUntil("the report of the missing space", func() bool {
 		output, _ := exec.CommandContext(load.NewTimeoutContext(), localclustertest.BuildBinary(t), "status", "--endpoint", load.GetEndpoints(2)[0]).CombinedOutput()
@@ -143,8 +148,7 @@ func TestReplicaThatWaitsForTheSpaceForASnapshotErasesDeletedValues(t *testing.T
 	t.Run("after an outage", func(t *testing.T) {
 		checkErasureWithoutSpace(t, func(load *faulttest.TradeLoad) {
 			stopUntilOutdated(load, (*localcluster.Node).Stop)
-			require.NoError(t, os.WriteFile(filepath.Join(load.GetNode(outdatedNode).GetDataDirectory(), "filler"), make([]byte, 28<<20), 0o600))
-			load.ApplyToNodes((*localcluster.Node).Restart, outdatedNode)
+			restartBesideFiller(load)
 		})
 	})
 	t.Run("with a blocked store", func(t *testing.T) {
@@ -172,7 +176,6 @@ func checkFilesContain(directory, suffix string, secret []byte) (isFound bool) {
 // checkErasureWithoutSpace requires that outdatedNode erases a value although takeSpace leaves it no room for a snapshot.
 func checkErasureWithoutSpace(t *testing.T, takeSpace func(*faulttest.TradeLoad)) {
 	load := startWithLargeStores(t, func(file *config.Cluster) { file.RequestWindowSeconds, file.ErasureBoundSeconds = 30, 120 })
-	waitUntilFillerFits(load)
 	directory, secret := load.GetNode(outdatedNode).GetDataDirectory(), generateItem(itemCount)[:64]
 	require.NotNil(t, load.RetryUnrecorded(2, client.NewTxn().Put("secret", secret)))
 	require.NotNil(t, load.RetryUnrecorded(2, client.NewTxn().Delete("secret")))
