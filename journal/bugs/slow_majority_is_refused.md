@@ -15,3 +15,6 @@ A call takes three or four fsyncs, so from about 0.5 s each, a client needs a lo
 
 **Tests.** `simulation.TestBareMajorityWithSlowSyncsCommits` and `TestTradesOfTwoGroupsCommitWhileOneHasABareMajorityWithSlowSyncs`. The first had expected a result within 2 s from three fsyncs of 1.5 s, which is impossible.
 It now requires a result of every call with a timeout of 10 s, and a refusal of every call with 2 s.
+
+**What stays open.** The admission compares the timeout with the group's lag, which is the latency of its slowest calls. With fsyncs of 0.5 s, calls take 1.7 to 2.2 s, and all with a timeout of 2 s are refused, also
+the half that would commit. `TestCallsWithTheDefaultTimeoutCommitBesideASlowMajority` is expected to fail for that. Admitting them would leave the other half with an unknown outcome.

@@ -5,4 +5,7 @@
 **Cause.** The replica is not stuck. Its backlog of 4 KiB holds a few attempts, and each write of its store takes about 100 ms, so it applies about 70 busy slots a second while its group decides 500.
 A server's queues are about a thousand times as large.
 
-**Why it is open.** The rate follows from the memory bound that those seeds exist to exercise, and a longer limit would only weaken the check. A test that expects this failure would flip with any change of the protocol.
+**Why it is open.** The rate follows from the memory bound that those seeds exist to exercise, and a longer limit would only weaken the check.
+
+**Test.** Any change of the protocol moves a seed's result, so `simulation.TestReplicaWithTinyQueuesCatchesUpWithinTheProgressTimeout` is a script, and is expected to fail.
+After 10 s at 300 trades/s, the replica needs 77 to 152 s in eleven seeds. With the default queues it must need under 5 s.
