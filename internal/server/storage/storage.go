@@ -87,7 +87,7 @@ type Options struct {
 	Logger *slog.Logger
 
 	// Tests set these to advance time, and to cause many files, migration steps, collections and collisions in a small store.
-	clock                      clock // Of the timeouts of snapshots.
+	clock                      clock // Of the timeouts of snapshots, and of the retention after an outage.
 	migrationStepBytes         int64
 	snapshotSizes              snapshot.Sizes
 	maxRowFileBytes            int64
@@ -333,6 +333,6 @@ func (o *Options) getRowOptions(sample space.Sample) rows.Options {
 func (o *Options) getRecordOptions() records.Options {
 	return records.Options{
 		BudgetBytes: o.RecordBytes, DiskPercent: o.RecordDiskPercent, MemoryBytes: o.MemoryBytes,
-		MaxAge: min(o.RecordAge, o.getErasureQuarter()), MaxResidueAge: o.getErasureQuarter(),
+		MaxAge: min(o.RecordAge, o.getErasureQuarter()), MaxResidueAge: o.getErasureQuarter(), GetTime: o.clock.Now,
 	}
 }

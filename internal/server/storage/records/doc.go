@@ -35,6 +35,7 @@
 //
 // A finished file leaves the page cache. The oldest files are deleted when they exceed the retention, unless they hold a slot above
 // records_needed_after or a peer's lease pins them. A read that starts below the highest deleted slot is answered compacted.
+// The outage of a group extends the retention, which outage_hold in the metadata describes.
 //
 // A write that waits for space keeps records_needed_after from advancing. The node then also deletes later records, up to the slot that a
 // majority of every other group has durably resolved.

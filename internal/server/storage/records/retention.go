@@ -25,7 +25,7 @@ const (
 )
 
 // recordRetention holds the limits of the records that are kept only for catch-up.
-// Ages are distances from the applied slot.
+// Ages are distances from the applied slot, or from that of an outageHold.
 type recordRetention struct {
 	budgetBytes int64
 	maxAge      time.Duration
@@ -68,9 +68,10 @@ func (r *recordRetention) getOldestResidue(firstSlot state.Slot) state.Slot {
 
 // GetExpiredSlots returns the slots in (compactedSlot, expiredSlot], which have no record and are past the retention.
 func (r *Store) GetExpiredSlots(durable *schema.Metadata, pinnedAfter state.Slot) (compactedSlot, expiredSlot state.Slot) {
-	expiredSlot = min(durable.RecordsNeededAfter, pinnedAfter, state.GetEndedSlot(durable.AppliedSlot.GetEndTime()-r.retention.maxAge))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	expiredSlot, _ = r.getLimits(durable.AppliedSlot)
+	expiredSlot = min(expiredSlot, durable.RecordsNeededAfter, pinnedAfter)
 	if len(r.segments) > 0 {
 		expiredSlot = min(expiredSlot, r.segments[0].FirstSlot-1)
 	}
@@ -149,14 +150,14 @@ func (r *Store) deleteRecords(space space.Sample, neededAfter state.Slot) error 
 		return shortage <= 0 && GetSlotAge(residueSlot, durableSlot) < r.retention.maxResidueAge
 	}
 	r.mutex.Lock()
-	budgetBytes := r.retention.budgetBytes
+	expiredSlot, budgetBytes := r.getLimits(durableSlot)
 	if space.TotalBytes > 0 {
 		budgetBytes = min(budgetBytes, max(r.totalBytes+space.AvailableBytes-space.TotalBytes/100*budgetReservePercent, minRecordBudgetBytes))
 	}
 	var deleted []*recordSegment
 	for deletedBytes := int64(0); len(r.segments) > 0 && deletedBytes < maxDeletedBytesPerFlush; {
 		oldest := r.segments[0]
-		isRetained := oldest.LastSlot > pinnedAfter || r.totalBytes <= budgetBytes && GetSlotAge(oldest.LastSlot, durableSlot) < r.retention.maxAge
+		isRetained := oldest.LastSlot > pinnedAfter || r.totalBytes <= budgetBytes && oldest.LastSlot > expiredSlot
 		if isRetained && deletedBytes >= shortage || !r.isDeletable(oldest, neededAfter) {
 			break
 		}

@@ -45,6 +45,7 @@ type Store struct {
 	disk          *disk.FS
 	directory     string
 	retention     recordRetention
+	getTime       func() time.Time
 	unsyncedBytes atomic.Int64
 	// maxBufferBytes is the largest capacity of frames that is kept.
 	maxBufferBytes int
@@ -65,6 +66,7 @@ type Store struct {
 	segments      []*recordSegment
 	cachedIndexes []*recordSegment // The indexed segments that have blocks, oldest first.
 	freeFiles     []freeRecordFile
+	hold          outageHold
 	totalBytes    int64
 	compactedSlot state.Slot // The highest slot of a deleted record.
 }
@@ -120,6 +122,7 @@ type Options struct {
 	MaxAge, MaxResidueAge time.Duration
 	// MemoryBytes is the budget of the whole store, which sets the size of the buffers.
 	MemoryBytes int64
+	GetTime     func() time.Time
 }
 
 // Open recovers the records that stored describes, and removes all others.
@@ -127,7 +130,8 @@ func Open(fileSystem *disk.FS, directory string, options Options, stored *schema
 	if err := fileSystem.CreateDirectory(directory); err != nil {
 		return nil, err
 	}
-	r := &Store{disk: fileSystem, directory: directory, compactedSlot: stored.CompactedSlot}
+	r := &Store{disk: fileSystem, directory: directory, getTime: options.GetTime, compactedSlot: stored.CompactedSlot}
+	r.hold = outageHold{stored.OutageHold, stored.RecordsNeededAfter, r.getTime()}
 	r.maxBufferBytes = int(min(max(options.MemoryBytes/128, 2*disk.WritebackBytes), frame.MaxRetainedBufferBytes))
 	r.retention = newRecordRetention(options, fileSystem.MeasureSpace(directory))
 	r.bounds = retentionBounds{stored.AppliedSlot, stored.RecordsNeededAfter, math.MaxUint64}
@@ -259,6 +263,9 @@ func (r *Store) SealRecords(target *schema.Metadata) PendingSync {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.updateHold(target); target.Version >= wire.Version6 {
+		target.OutageHold = r.hold.OutageHold
+	}
 	target.CompactedSlot, target.RecordExtents = r.compactedSlot, nil
 	if len(r.segments) > 0 {
 		target.RecordExtents = []schema.RecordExtent{r.segments[len(r.segments)-1].RecordExtent}

@@ -20,7 +20,7 @@ import (
 
 // openRecords opens a store whose files end at budgetBytes/16.
 func openRecords(t *testing.T, fileSystem vfs.FS, budgetBytes int64, stored *schema.Metadata) *Store {
-	store, err := Open(disk.New(fileSystem, nil), "/records", Options{BudgetBytes: budgetBytes, MaxAge: time.Hour}, stored)
+	store, err := Open(disk.New(fileSystem, nil), "/records", Options{BudgetBytes: budgetBytes, MaxAge: time.Hour, GetTime: time.Now}, stored)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	return store

@@ -3,7 +3,7 @@
 // The keys, in hexadecimal, and their values are:
 //
 //   - 01: metadata, as JSON: version, shard_count, applied_slot, results_expire_before, records_needed_after, compacted_slot, effect_sum,
-//     record_extents, next_row_file_number, row_mark, has_skipped_slots.
+//     record_extents, next_row_file_number, row_mark, has_skipped_slots, outage_hold.
 //   - 01 01: the position of the point index, while that is persisted.
 //   - 04, slot (8 bytes), attempt: version as a varint, then an attempt that was unresolved when its slot was applied; deleted with the
 //     slot's record.

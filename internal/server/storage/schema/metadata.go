@@ -36,6 +36,16 @@ type Metadata struct {
 	RowMark           RowMark `json:"row_mark,omitzero"`
 	// HasSkippedSlots is set if the rows are older than AppliedSlot. The store then counts as discarded.
 	HasSkippedSlots bool `json:"has_skipped_slots,omitzero"`
+	// OutageHold is stored from format version 6 on.
+	OutageHold OutageHold `json:"outage_hold,omitzero"`
+}
+
+// OutageHold extends the retention of records during and after the outage of a group. The zero value extends nothing.
+type OutageHold struct {
+	// Slot is that from which the ages of records are measured.
+	Slot state.Slot `json:"slot"`
+	// OutageBytes is the largest size that the records above RecordsNeededAfter have had.
+	OutageBytes int64 `json:"outage_bytes"`
 }
 
 // RowMark states that the row files from FirstFileNumber on begin with StoreID, so that a file of another store is noticed.
