@@ -136,6 +136,16 @@ func (a *Archiver) createBase(ctx context.Context, catalog *Catalog, current *ba
 	if err := catalog.requireReadableBases(time.Now().Add(-a.BaseInterval)); err != nil {
 		return err
 	}
+	if last := catalog.findLastBase(func(b base) bool { return b.isComplete }); last != nil && catalog.isCurrent(*last) && a.metrics.getAge(last.manifest.Slot) < a.BaseInterval {
+		// Until that replica returns, each further base would be disputed too, and only fill the storage.
+		for _, member := range a.cluster.Load().Status.Members {
+			if !member.Status.GetReady() && slices.ContainsFunc(last.manifest.Groups, func(group backup.Group) bool {
+				return group.Index == int(member.Group) && len(group.DisputedShards) > 0
+			}) {
+				return fmt.Errorf("the base %q has disputed shards in group %d, and the next one waits for node %s", last.name, member.Group, member.Name)
+			}
+		}
+	}
 	name := fmt.Sprintf("%s-%08x", time.Now().UTC().Format(baseTimeLayout), rand.Uint32())
 	if unfinished := catalog.findLastBase(func(b base) bool {
 		isDisputed := slices.ContainsFunc(b.manifest.Groups, func(group backup.Group) bool { return len(group.DisputedShards) > 0 })

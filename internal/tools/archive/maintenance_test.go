@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -49,4 +50,20 @@ func TestArchiverDoesNotResumeAPublishedUnverifiedBaseAgain(t *testing.T) {
 	lostBases := map[string]bool{}
 	require.ErrorIs(t, h.newIdleArchiver(Options{}).createBase(t.Context(), h.readCatalog(), nil, lostBases), backup.ErrDirectoryNotEmpty)
 	require.True(t, lostBases["unverified"])
+}
+
+func TestArchiverRepeatsADisputedBaseOnlyOnceItsGroupIsComplete(t *testing.T) {
+	t.Parallel()
+	h := newHistory(t)
+	h.writeBase("disputed", firstSlot, 1)
+	catalog := h.readCatalog()
+	catalog.bases[0].manifest.Groups[0].DisputedShards = []uint32{0}
+	const expected = "the next one waits for node"
+	archiver := h.newIdleArchiver(Options{BaseInterval: math.MaxInt64})
+	require.ErrorContains(t, archiver.createBase(t.Context(), catalog, nil, map[string]bool{}), expected)
+
+	archiver.cluster.Load().Status.Members[0].Status = &adminv1.NodeStatus{Ready: true}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // The node serves no backup.
+	require.NotContains(t, archiver.createBase(ctx, catalog, nil, map[string]bool{}).Error(), expected)
 }

@@ -81,7 +81,7 @@ func (g *groupCopier) copyGroup(ctx context.Context) error {
 
 	err := g.retryRounds(ctx)
 	if err == nil {
-		err = g.findDisputes(ctx)
+		err = g.findDisputes(ctx, false)
 	}
 	if err := g.saveManifest(ctx); err != nil {
 		return fmt.Errorf("group %d: %w", g.group.Index, err)

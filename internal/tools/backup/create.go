@@ -197,7 +197,7 @@ func (c Cluster) copyGroups(ctx context.Context, directory string, manifests []*
 			failures[index] = copier.copyGroup(ctx)
 			copies.Done()
 			if copies.Wait(); failures[index] == nil && !copier.isFinal() && len(c.listReplicas(copier.group.Index)) > 0 { // A difference may have been found while other groups were copied.
-				failures[index] = errors.Join(copier.findDisputes(ctx), copier.saveManifest(ctx))
+				failures[index] = errors.Join(copier.findDisputes(ctx, true), copier.saveManifest(ctx))
 			}
 		})
 	}

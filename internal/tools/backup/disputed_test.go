@@ -2,7 +2,6 @@ package backup_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os/exec"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/backup"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -122,17 +120,35 @@ func TestReplicaWithAnUnverifiedCopyConfirmsNoShard(t *testing.T) {
 	}
 }
 
-func TestCopyOfTheSourceVerifiesNoShardWhileTheThirdReplicaIsDown(t *testing.T) {
-	cluster, replicas := startMockCluster(t, 1)
-	alterValues(replicas, []string{"x", "x"})
-	status := newMockStatus("node1")
-	status.FirstCopiedSlot = 0
-	replicas[1].status.Store(status)
-	replicas[2].status.Store(nil)
-	directory := t.TempDir()
-	var violation error
-	if _, err := cluster.Create(t.Context(), directory, backup.Options{}); err == nil && readBackup(t, directory)["key0"] != correctValue {
-		violation = errors.New("the backup has succeeded with a wrong value")
+func TestCopyOfTheSourceVerifiesNoShardWhileTheThirdReplicaIsAbsent(t *testing.T) {
+	for name, removeReplica := range map[string]func(*mockReplica){
+		"down":            func(replica *mockReplica) { replica.status.Store(nil) },
+		"without the cut": func(replica *mockReplica) { replica.failExports(errCutNotHeld) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, replicas := startMockCluster(t, 1)
+			alterValues(replicas, []string{"x", "x"})
+			status := newMockStatus("node1")
+			status.FirstCopiedSlot = 0
+			replicas[1].status.Store(status)
+			removeReplica(replicas[2])
+			_, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{})
+			require.ErrorContains(t, err, "the backup may hold wrong values")
+			_, err = cluster.VisitRows(t.Context(), nil, 0, io.Discard, func(txn.Row) error { return nil })
+			require.ErrorContains(t, err, "the export may hold wrong values")
+		})
 	}
-	knownbug.ExpectFailure(t, "backup_verified_by_a_copy", violation)
+}
+
+func TestCopyNeedsNoAbsentReplicaThatIsContradictedOrRedundant(t *testing.T) {
+	for _, regionCount := range []int{3, 5} {
+		cluster, replicas := startMockLayout(t, topology.Layout{RegionCount: regionCount, GroupCount: 1, ShardCount: 12})
+		status := newMockStatus("node1")
+		status.FirstCopiedSlot = 0
+		replicas[1].status.Store(status)
+		if replicas[2].status.Store(nil); regionCount == 3 {
+			replicas[0].reportMismatch(&adminv1.ShardMismatch{Shard: 8, Replicas: []string{"node2"}, HasMajority: true})
+		}
+		requireCorrectBackup(t, cluster, t.TempDir())
+	}
 }

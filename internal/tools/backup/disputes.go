@@ -10,7 +10,8 @@ import (
 
 // findDisputes adds to Group.DisputedShards those whose source and verifier may share an error, as after
 // one has copied from the other. It asks every replica, because only a third one may know of the difference.
-func (g *groupCopier) findDisputes(ctx context.Context) error {
+// isRepeat states that it has run before, and that the replicas may since have released the cut.
+func (g *groupCopier) findDisputes(ctx context.Context, isRepeat bool) error {
 	replicas := g.listReplicas(g.group.Index)
 	statuses, _ := g.probeNodes(ctx, replicas) // A replica that does not answer reports no difference.
 	var responsive []*adminv1.Member
@@ -24,7 +25,14 @@ func (g *groupCopier) findDisputes(ctx context.Context) error {
 
 	// A dispute about effects names no shard, so the digests of all its replicas must locate it.
 	contradicted, disputing := listDifferingReplicas(statuses)
-	shards := g.findCopiedDifferences(ctx, responsive, statuses, contradicted)
+	// Without two independent replicas, any other one may hold the only correct copy, so each must have the same digest.
+	shards := g.findUnconfirmedShards(ctx, responsive, statuses)
+	shards = slices.DeleteFunc(shards, func(number uint32) bool {
+		return !slices.ContainsFunc(replicas, func(replica *adminv1.Member) bool {
+			digest := g.votes[number][replica.Name]
+			return digest != g.group.Shards[number].Digest && !contradicted[replica.Name] && (digest != "" || !isRepeat)
+		})
+	})
 	replicas = slices.DeleteFunc(replicas, func(replica *adminv1.Member) bool { return !disputing[replica.Name] })
 	_ = g.collectDigests(ctx, replicas, func() []uint32 { return slices.Clone(g.shards) }) // An absent digest disputes its shard.
 	if ctx.Err() != nil {
@@ -40,9 +48,9 @@ func (g *groupCopier) findDisputes(ctx context.Context) error {
 	return nil
 }
 
-// findCopiedDifferences compares the shards on which no two independent replicas agree with those of replicas, and returns
-// those that differ. A replica with an unverified copy of a peer's rows repeats that peer's errors; see admin.Evidence.
-func (g *groupCopier) findCopiedDifferences(ctx context.Context, replicas []*adminv1.Member, statuses []*adminv1.NodeStatus, contradicted map[string]bool) []uint32 {
+// findUnconfirmedShards asks replicas for digests until two independent ones agree with each shard, and returns the shards
+// that remain. A replica with an unverified copy of a peer's rows repeats that peer's errors; see admin.Evidence.
+func (g *groupCopier) findUnconfirmedShards(ctx context.Context, replicas []*adminv1.Member, statuses []*adminv1.NodeStatus) []uint32 {
 	hasCopy := map[string]bool{}
 	for _, status := range statuses {
 		if status != nil && status.FirstCopiedSlot <= uint64(g.manifest.Slot) {
@@ -56,15 +64,8 @@ func (g *groupCopier) findCopiedDifferences(ctx context.Context, replicas []*adm
 		})
 		return slices.Clone(unconfirmed)
 	}
-	_ = g.collectDigests(ctx, replicas, listUnconfirmedShards) // Without a further digest, no difference can be found.
-	return slices.DeleteFunc(listUnconfirmedShards(), func(number uint32) bool {
-		for node, digest := range g.votes[number] {
-			if digest != g.group.Shards[number].Digest && !contradicted[node] {
-				return false
-			}
-		}
-		return true
-	})
+	_ = g.collectDigests(ctx, replicas, listUnconfirmedShards) // An absent digest confirms nothing.
+	return listUnconfirmedShards()
 }
 
 // listDifferingReplicas returns the names of those that a majority has contradicted, and of those whose effects differ without one.

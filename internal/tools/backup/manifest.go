@@ -82,7 +82,7 @@ type Group struct {
 	IsComplete bool `json:"is_complete"`
 	// IsEmpty is set for a group that had no shard, and so has no parts.
 	IsEmpty bool `json:"is_empty,omitempty"`
-	// DisputedShards differed among the replicas during the backup, and no majority confirmed the copied version.
+	// DisputedShards differed among the replicas during the backup, or were compared only with an unverified copy, and no majority confirmed the copied version.
 	DisputedShards []uint32 `json:"disputed_shards,omitempty"`
 	// Part is the only file of a group in format 1. readManifestFile moves it to Parts.
 	*Part
@@ -137,7 +137,7 @@ func (m *Manifest) CheckShards() error {
 				failures = append(failures, fmt.Errorf("the backup may hold wrong values in %s of group %d: %s", describeShards(shards), group.Index, reason))
 			}
 		}
-		addFailure(group.DisputedShards, "its replicas differed, and no majority confirmed the copy")
+		addFailure(group.DisputedShards, "its replicas differed or may have copied an error, and no majority confirmed the copy")
 		addFailure(m.listUnverifiedShards(&group), "no second replica has verified them")
 	}
 	if len(failures) == 0 {

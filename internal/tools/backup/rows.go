@@ -174,14 +174,14 @@ func (g *groupVisitor) checkDisputes(ctx context.Context) error {
 		g.group.Parts = append(g.group.Parts, Part{Number: index, Node: voters[0]})
 		g.group.Shards[shard] = Shard{PartNumber: index, Digest: g.digests[index], VerifiedBy: voters[len(voters)-1]}
 	}
-	if err := g.findDisputes(ctx); err != nil {
+	if err := g.findDisputes(ctx, false); err != nil {
 		return err
 	}
 	disputed := slices.DeleteFunc(g.group.DisputedShards, func(shard uint32) bool { return !slices.Contains(g.shards, shard) })
 	if len(disputed) == 0 {
 		return nil
 	}
-	return fmt.Errorf(`the export may hold wrong values in %s of group %d, whose replicas differ; repeat it once "forestamp status" reports no problem`,
+	return fmt.Errorf(`the export may hold wrong values in %s of group %d, whose replicas differ or may have copied an error; repeat it once "forestamp status" reports no problem`,
 		describeShards(disputed), g.group.Index)
 }
 
