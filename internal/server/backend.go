@@ -56,6 +56,11 @@ type feedBackend struct {
 // GetFirstSlot implements feed.Backend.
 func (b feedBackend) GetFirstSlot() state.Slot { return b.scrubber.GetFirstSlot() }
 
+// GetUndecidedSlots implements feed.Backend.
+func (b feedBackend) GetUndecidedSlots() (first, last state.Slot) {
+	return b.scrubber.GetUndecidedSlots()
+}
+
 // IsReady implements feed.Backend.
 func (b feedBackend) IsReady() bool { return b.GetStatus().Ready }
 

@@ -43,5 +43,6 @@ func (p *Page) Code(c *codec.Coder, version int) {
 	}
 	if c.IsDecoding() && len(c.Data) > 0 || !c.IsDecoding() && version >= wire.Version6 {
 		codec.Bool(c, &p.IsRebuilt)
+		codec.Bool(c, &p.IsDisputed)
 	}
 }

@@ -66,6 +66,8 @@ type Page struct {
 	CompactedSlot state.Slot
 	// IsRebuilt is set if the replica lacks those records because it has copied a snapshot, so that another may well retain them.
 	IsRebuilt bool
+	// IsDisputed is set if replicas may have other entries in some of the slots, and no majority has decided between them. It needs wire.Version6.
+	IsDisputed bool
 }
 
 // SlotEntries holds the entries of one slot, by ascending ID and without reports. They include

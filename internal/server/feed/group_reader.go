@@ -35,11 +35,15 @@ type CompactedError struct {
 	After state.Slot
 	// CompactedSlot is the lowest slot above which a replica has all records, or 0 if those are from before format 5.
 	CompactedSlot state.Slot
+	// IsDisputed is set if replicas retain those changes, but differ in them or may do so up to CompactedSlot.
+	IsDisputed bool
 }
 
 func (e *CompactedError) Error() string {
 	cause := "no longer retains the changes"
-	if e.CompactedSlot == 0 {
+	if e.IsDisputed {
+		cause = "has replicas that differed, and no majority has confirmed their changes"
+	} else if e.CompactedSlot == 0 {
 		cause = "has records of a release without a change feed"
 	}
 	return fmt.Sprintf("group %d %s after %s", e.Group, cause, time.Unix(0, int64(e.After.GetEndTime())).UTC().Format(time.RFC3339Nano))
@@ -88,6 +92,11 @@ func (r *GroupReader) ReadChanges(ctx context.Context, request feed.Request) (*f
 		isPastRetention := s.backend.GetClusterTime()-request.After.GetEndTime() > time.Duration(s.host.GetCluster().RecordRetentionSeconds)*time.Second
 		for range regionCount {
 			page, err := r.readPage(ctx, request, timeout)
+			if err == nil && page.IsDisputed {
+				if err := r.compareReplicas(ctx, page); err != nil {
+					return nil, err
+				}
+			}
 			if err == nil && !page.IsCompacted {
 				r.observePage(page)
 				return page, nil

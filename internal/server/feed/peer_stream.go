@@ -51,6 +51,9 @@ func (s *Service) readLocalPage(ctx context.Context, request feed.Request) (*fee
 		if firstSlot := s.backend.GetFirstSlot(); err == nil && page.CompactedSlot != 0 {
 			page.IsRebuilt = firstSlot == 0 || page.CompactedSlot < firstSlot
 		}
+		if err == nil {
+			s.markDisputedPage(page)
+		}
 		<-s.readSemaphore
 		finished <- err
 	}()

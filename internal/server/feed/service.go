@@ -29,6 +29,8 @@ type Backend interface {
 	ReadChanges(request feed.Request) (*feed.Page, error)
 	// GetFirstSlot returns the first slot after the replica's store, which may be a peer's copy, had caught up, or 0 until then.
 	GetFirstSlot() state.Slot
+	// GetUndecidedSlots returns the range of the disputes about effects that have ended without a majority. last is 0 if there is none.
+	GetUndecidedSlots() (first, last state.Slot)
 	// GetClusterID is empty until the node has joined a cluster.
 	GetClusterID() string
 	GetClusterTime() time.Duration

@@ -46,13 +46,14 @@ func (b *mockBackend) ReadChanges(request feed.Request) (*feed.Page, error) {
 	return &feed.Page{After: request.After, Through: max(request.After, b.appliedSlot), AppliedSlot: b.appliedSlot, GroupCount: 1}, nil
 }
 
-func (*mockBackend) GetClusterID() string              { return "id" }
-func (*mockBackend) GetClusterTime() time.Duration     { return currentSlot.GetEndTime() }
-func (*mockBackend) GetActiveVersion() int             { return wire.Version6 }
-func (b *mockBackend) GetFirstSlot() state.Slot        { return b.firstSlot }
-func (b *mockBackend) IsReady() bool                   { return !b.isUnready }
-func (b *mockBackend) GetClusterStore() *cluster.Store { return b.store }
-func (*mockBackend) GetRestore() *adminv1.Restore      { return nil }
+func (*mockBackend) GetClusterID() string                 { return "id" }
+func (*mockBackend) GetClusterTime() time.Duration        { return currentSlot.GetEndTime() }
+func (*mockBackend) GetActiveVersion() int                { return wire.Version6 }
+func (b *mockBackend) GetFirstSlot() state.Slot           { return b.firstSlot }
+func (b *mockBackend) IsReady() bool                      { return !b.isUnready }
+func (b *mockBackend) GetClusterStore() *cluster.Store    { return b.store }
+func (*mockBackend) GetUndecidedSlots() (_, _ state.Slot) { return 0, 0 }
+func (*mockBackend) GetRestore() *adminv1.Restore         { return nil }
 
 func newMockService(h *host.Host, backend mockBackend) *Service {
 	backend.store = cluster.NewStore(nil, h.Layout)

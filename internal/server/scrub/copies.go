@@ -38,6 +38,7 @@ func (s *Scrubber) adoptPosition(slot state.Slot, position scrubPosition) error 
 		if file.FirstCopiedSlot = file.getFirstCopiedSlot(); file.FirstCopiedSlot != admin.NoCopiedSlot {
 			return
 		}
+		file.addUndecidedSlots(slot, s.Storage.Store.GetCompactedSlot())
 		if file.endDisputes(func(shardMismatch) bool { return true }); hadCopies && file.EndedDisputeSlot > 0 {
 			file.ResultExpirySlot = slot + state.GetEndedSlot(time.Duration(s.GetCluster().RequestWindowSeconds)*time.Second)
 		}

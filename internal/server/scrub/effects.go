@@ -3,6 +3,7 @@ package scrub
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/divergence"
@@ -16,6 +17,10 @@ import (
 
 // effectShard is the shard of a mismatch that the digests of effects have found.
 const effectShard = -1
+
+// A difference over maxUnreportedTime after the start of a pass is reported, and so requires another pass.
+// It exceeds the minute for which a divergence.Detector reports only the first of several.
+const maxUnreportedTime = 2 * time.Minute
 
 func (m shardMismatch) isInEffects() bool { return m.Start.Shard == effectShard }
 
@@ -98,6 +103,25 @@ func (f *scrubFile) endDisputes(hasEnded func(shardMismatch) bool) {
 		f.EndedDisputeSlot = max(f.EndedDisputeSlot, m.Slot)
 		return true
 	})
+}
+
+// addUndecidedSlots precedes the end of all disputes by a pass whose last round was at slot. It forgets a range up to compactedSlot.
+func (f *scrubFile) addUndecidedSlots(slot, compactedSlot state.Slot) {
+	for _, m := range f.EffectMismatches {
+		if m.HasMajority {
+			continue
+		}
+		if f.LastUndecidedSlot <= compactedSlot || m.getFirstDisputedSlot() < f.FirstUndecidedSlot {
+			f.FirstUndecidedSlot = m.getFirstDisputedSlot()
+		}
+		f.LastUndecidedSlot = max(f.LastUndecidedSlot, min(slot, f.Position.getAgreedSlot()+state.GetEndedSlot(maxUnreportedTime)))
+	}
+}
+
+// GetUndecidedSlots implements feed.Backend.
+func (s *Scrubber) GetUndecidedSlots() (first, last state.Slot) {
+	file := s.file.Load()
+	return file.FirstUndecidedSlot, file.LastUndecidedSlot
 }
 
 // endDecidedDisputes ends each dispute whose replicas agree, apart from those that a majority has contradicted.

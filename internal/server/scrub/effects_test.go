@@ -133,3 +133,20 @@ func TestStoreIsNoEvidenceForChecksumUntilTheResultsOfADisputeExpire(t *testing.
 		require.EqualValues(t, expected, status.FirstCopiedSlot, "applied slot %d", appliedSlot)
 	}
 }
+
+func TestOnlyADisputeThatNoMajorityEndsLeavesUndecidedSlots(t *testing.T) {
+	a, b, _ := openCaughtUpScrubbers(t)
+	for _, s := range []*Scrubber{a, b} {
+		s.HandleDispute(divergence.Dispute{FirstSlot: 640, Effects: map[int]uint64{0: 1, 1: 1, 2: 2}})
+		if s == b {
+			s.HandleContradiction(divergence.Contradiction{Region: 2, Slot: 703})
+		}
+		agreeOnAllShards(t, s, 1000)
+		s.Background.Wait()
+		require.NoError(t, s.Load())
+	}
+	first, last := a.GetUndecidedSlots()
+	require.EqualValues(t, [...]state.Slot{640, 1000}, [...]state.Slot{first, last})
+	_, last = b.GetUndecidedSlots()
+	require.Zero(t, last)
+}

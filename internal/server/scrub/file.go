@@ -30,6 +30,9 @@ type scrubFile struct {
 	ProvisionalDispute *shardMismatch `json:"provisional_dispute,omitzero"`
 	// EndedDisputeSlot is the highest Slot of the EffectMismatches without a majority that have ended.
 	EndedDisputeSlot state.Slot `json:"ended_dispute_slot,omitempty"`
+	// The records from FirstUndecidedSlot to LastUndecidedSlot may differ among the replicas, by disputes that no majority has ended.
+	FirstUndecidedSlot state.Slot `json:"first_undecided_slot,omitempty"`
+	LastUndecidedSlot  state.Slot `json:"last_undecided_slot,omitempty"`
 	// ResultExpirySlot is the last slot at which a stored result from before the end of those may be unexpired. No pass compares results.
 	ResultExpirySlot state.Slot `json:"result_expiry_slot,omitempty"`
 	// Settled holds the mismatches without a majority that have ended, until no replica lists them.

@@ -80,5 +80,5 @@ func TestDisputeAboutEffectsEndsBeforeAWholePass(t *testing.T) {
 	if roundCount >= roundsPerPass {
 		violation = fmt.Errorf("the dispute ended after %d rounds, in all of which the replicas agreed", roundCount)
 	}
-	knownbug.ExpectFailure(t, "feed_delivers_undecided_write", violation)
+	knownbug.ExpectFailure(t, "feed_waits_for_whole_pass", violation)
 }
