@@ -28,6 +28,12 @@ func (r *KeyRequest) IsMirroredResult(key string, stored []byte) bool {
 	return err == nil && state.Slot(position.GetSlot()) > r.ResolvedSlot
 }
 
+// IsMirroredRow reports whether the row with version was written after ResolvedSlot, and so needs no copy. A listing omits
+// enough of those to end although a partition gains ascending keys.
+func (r *KeyRequest) IsMirroredRow(version uint64) bool {
+	return state.Slot(version>>txn.VersionIndexBits) > r.ResolvedSlot
+}
+
 // KeyPage answers a KeyRequest.
 type KeyPage struct {
 	Keys []ListedKey

@@ -18,7 +18,10 @@ import (
 // A page ends once the examined keys have maxListedBytes, or the values that the index holds for them maxExaminedValueBytes.
 const maxListedBytes, maxExaminedValueBytes = 2 << 20, 32 << 20
 
-// ListKeys answers request from the ordered index, and reads no row. It returns nil while the store
+// maxVersionReadCount bounds the rows that a listing holds in memory.
+const maxVersionReadCount = 16
+
+// ListKeys answers request from the ordered index. It returns nil while the store
 // has not resolved request.ResolvedSlot. The first listing for that slot flushes the store.
 func (s *Store) ListKeys(request *placement.KeyRequest) (page *placement.KeyPage, err error) {
 	if prefix := schema.GetSpacePrefix(request.Space); len(request.Shards) == 0 || request.Start != "" && request.Start[0] != prefix {
@@ -27,7 +30,9 @@ func (s *Store) ListKeys(request *placement.KeyRequest) (page *placement.KeyPage
 	err = s.useEngine(func(e *engine) error {
 		isResolved, err := e.flushResolvedSlot(request.ResolvedSlot)
 		if isResolved && err == nil {
-			page, err = e.listKeys(request)
+			if page, err = e.listKeys(request); err == nil && request.Space == state.DataSpace {
+				err = e.omitMirroredRows(request, page)
+			}
 			err = e.disk.RecordFailure(err)
 		}
 		return err
@@ -79,6 +84,36 @@ func (e *engine) listKeys(request *placement.KeyRequest) (*placement.KeyPage, er
 		}
 	}
 	return page, cmp.Or(err, iterator.Close())
+}
+
+// omitMirroredRows removes the keys that precede the first row of page which is not mirrored. Only a row has its version, so
+// the others stay unread. Each page thus passes an older row, of which there are finitely many, or needs no copy of a row.
+func (e *engine) omitMirroredRows(request *placement.KeyRequest, page *placement.KeyPage) error {
+	var absent []placement.ListedKey // A transfer decides about those.
+	for valueBytes, readCount := 0, 1; len(page.Keys) > 0; readCount = maxVersionReadCount {
+		if valueBytes >= maxExaminedValueBytes {
+			page.Keys, page.Next = nil, string(e.keys.AppendKey(nil, state.DataSpace, page.Keys[0].Key))
+			break
+		}
+		entries := make([]state.Entry, min(readCount, len(page.Keys)))
+		for index := range entries {
+			entries[index].Key = page.Keys[index].Key
+		}
+		if _, err := e.readEntries(entries); err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			if entry.Version == 0 {
+				absent = append(absent, page.Keys[0])
+			} else if !request.IsMirroredRow(entry.Version) {
+				page.Keys = append(absent, page.Keys...)
+				return nil
+			}
+			page.Keys, valueBytes = page.Keys[1:], valueBytes+len(entry.Value)
+		}
+	}
+	page.Keys = absent
+	return nil
 }
 
 // listKey adds the key at the iterator's position to page, unless request omits it.

@@ -13,7 +13,6 @@ import (
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -101,28 +100,40 @@ func TestListingOfLargeResultsEndsItsPageEarly(t *testing.T) {
 	require.Len(t, append(first.Keys, second.Keys...), resultCount)
 }
 
-// Two pages of ascending keys are written, and so mirrored, while a move copies one.
+// Two pages of ascending keys are written, and so mirrored, for each one that a move copies.
 func TestListingEndsWhileAPartitionGainsKeys(t *testing.T) {
-	const pageKeyCount, maxPageCount = 10, 20
-	opened, err := storage.Open(t.TempDir(), storage.Options{ShardCount: 1, FlushInterval: time.Hour})
-	require.NoError(t, err)
-	defer func() { require.NoError(t, opened.Close()) }()
-	request := placement.KeyRequest{ResolvedSlot: 1, Shards: []int{0}, MaxCount: pageKeyCount}
-	for slot := state.Slot(1); slot == 1 || request.Start != "" && slot <= maxPageCount; slot++ {
-		batch := state.WriteBatch{AppliedSlot: slot}
-		for index := range 2 * pageKeyCount {
-			batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprintf("{outbox}/%03d/%03d", slot, index), Value: []byte("value"), Version: uint64(slot) << txn.VersionIndexBits})
-		}
-		_, err := opened.Store.Apply(&batch)
-		require.NoError(t, err)
-		require.NoError(t, opened.Store.Flush())
-		page, err := opened.Store.ListKeys(&request)
-		require.NoError(t, err)
-		request.Start = page.Next
+	for name, test := range map[string]struct{ pageKeyCount, valueBytes int }{"small values": {10, 5}, "large values": {50, 1 << 20}} {
+		t.Run(name, func(t *testing.T) {
+			opened, err := storage.Open(t.TempDir(), storage.Options{ShardCount: 1, FlushInterval: time.Hour})
+			require.NoError(t, err)
+			defer func() { require.NoError(t, opened.Close()) }()
+			slot, value := state.Slot(0), make([]byte, test.valueBytes)
+			appendKeys := func(prefix string, count int) (keys []string) {
+				slot++
+				for index := range count {
+					keys = append(keys, fmt.Sprintf("{outbox}/%s/%03d/%03d", prefix, slot, index))
+					entry := state.Entry{Key: keys[index], Value: value, Version: uint64(slot) << txn.VersionIndexBits}
+					_, err := opened.Store.Apply(&state.WriteBatch{AppliedSlot: slot, Entries: []state.Entry{entry}})
+					require.NoError(t, err)
+				}
+				require.NoError(t, opened.Store.Flush())
+				return keys
+			}
+			expected, listed := slices.Concat(appendKeys("a", test.pageKeyCount), appendKeys("b", 1)), []string{}
+			request := placement.KeyRequest{ResolvedSlot: slot, Shards: []int{0}, MaxCount: test.pageKeyCount}
+			appendKeys("a", 2*test.pageKeyCount)
+			for pageCount := 0; pageCount == 0 || request.Start != ""; pageCount++ {
+				require.Less(t, pageCount, 20)
+				page, err := opened.Store.ListKeys(&request)
+				require.NoError(t, err)
+				for _, key := range page.Keys {
+					listed = append(listed, key.Key)
+				}
+				if request.Start = page.Next; len(page.Keys) == test.pageKeyCount {
+					appendKeys("a", 2*test.pageKeyCount)
+				}
+			}
+			require.Subset(t, listed, expected)
+		})
 	}
-	var violation error
-	if request.Start != "" {
-		violation = fmt.Errorf("the listing of %d rows has not ended after %d pages", 2*pageKeyCount, maxPageCount)
-	}
-	knownbug.ExpectFailure(t, "move_follows_appended_keys", violation)
 }

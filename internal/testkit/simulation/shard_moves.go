@@ -229,6 +229,7 @@ func (s *store) listKeys(request *placement.KeyRequest, layout topology.Layout) 
 		switch {
 		case key < request.Start || topology.IsSystemKey(key) || !slices.Contains(request.Shards, int(partition%uint64(layout.ShardCount))):
 		case request.Space == state.ResultSpace && request.IsMirroredResult(key, space[key].Value):
+		case request.Space == state.DataSpace && request.IsMirroredRow(space[key].Version):
 		case len(page.Keys) == request.MaxCount:
 			page.Next = key
 			return page
