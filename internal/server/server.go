@@ -243,7 +243,7 @@ func (s *Server) Run(ctx context.Context) error {
 			}
 		}
 		if s.Context.Err() == nil && s.scrubber.IsQuarantined() {
-			if err := s.driver.RunQuarantineEraser(); err != nil {
+			if err := s.driver.RunQuarantineEraser(s.scrubber.GetQuarantineSlot()); err != nil {
 				s.Fail(s.DescribeStorageError(err))
 			}
 		}

@@ -18,13 +18,17 @@ const (
 )
 
 // RunQuarantineEraser keeps the erasure of deleted values going until the server stops. No replica may be running.
-func (d *Driver) RunQuarantineEraser() (err error) {
+func (d *Driver) RunQuarantineEraser(quarantineSlot state.Slot) (err error) {
 	interval := min(time.Duration(d.GetCluster().ErasureBoundSeconds)*time.Second/erasureStepCount, maxErasureStepInterval)
 	for store := d.Storage.Store; err == nil && host.SleepContext(d.Context, interval); {
 		for _, peer := range d.ListGroupPeers() {
+			advanceStore := store.SkipSlots
+			if store.IsRowErasureDue(quarantineSlot) && !d.Scrubber.IsStoreDisputed() {
+				advanceStore = store.DiscardSkippedStore
+			}
 			ctx, cancel := context.WithTimeout(d.Context, interval)
 			// Any one peer suffices. Run reports a failure of the storage.
-			_ = d.UseStream(ctx, peer, host.SnapshotStream, func(stream net.Conn) error { return store.SkipSlots(stream) })
+			_ = d.UseStream(ctx, peer, host.SnapshotStream, func(stream net.Conn) error { return advanceStore(stream) })
 			cancel()
 		}
 		if err = store.RemoveOvertakenSnapshot(); err == nil {

@@ -31,6 +31,9 @@ var ErrQuarantined = &txn.Error{Code: txn.CodeUnavailable,
 
 func (s *Scrubber) IsQuarantined() bool { return s.file.Load().Quarantine != nil }
 
+// GetQuarantineSlot returns the slot in which this store was contradicted. It requires IsQuarantined.
+func (s *Scrubber) GetQuarantineSlot() state.Slot { return s.file.Load().Quarantine.Slot }
+
 // applyQuarantine quarantines this replica if one of mismatches blames its store.
 func (s *Scrubber) applyQuarantine(mismatches []shardMismatch) error {
 	firstSlot := s.file.Load().FirstSlot

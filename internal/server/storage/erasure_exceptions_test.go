@@ -1,13 +1,13 @@
 package storage
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 )
 
 // The peer applies the deletion, and the quarantined store only skips its slot.
@@ -17,14 +17,24 @@ func TestQuarantinedStoreErasesAValueThatItsGroupDeletesLater(t *testing.T) {
 		replica.applyAfter(time.Second, state.WriteBatch{Entries: []state.Entry{{Key: "key", Value: secret, Version: 1}}})
 	}
 	peer.applyAfter(time.Second, state.WriteBatch{Entries: []state.Entry{{Key: "key"}}})
-	for range 9 {
-		peer.applyAfter(DefaultErasureBound/8, state.WriteBatch{})
-		test.skipSlots(peer)
-		test.waitForEraser()
+	const stepCount = 60
+	quarantineSlot := test.storage.Store.GetAppliedSlot()
+	for step := 1; step <= stepCount*5/4; step++ {
+		peer.applyAfter(DefaultErasureBound/stepCount, state.WriteBatch{})
+		if test.storage.Store.IsRowErasureDue(quarantineSlot) {
+			require.NoError(t, (&testSource{store: peer.storage.Store}).useStream(t.Context(), test.storage.Store.DiscardSkippedStore))
+		} else {
+			test.skipSlots(peer)
+		}
+		switch step {
+		case stepCount * 5 / 6:
+			test.restartStorage()
+			require.NotEmpty(t, storagetest.FindFiles(test.options.FS, testDirectory, secret), "the rows are still evidence")
+		case stepCount:
+			require.Empty(t, storagetest.FindFiles(test.options.FS, testDirectory, secret))
+			test.restartStorage()
+		}
 	}
-	var violation error
-	if files := storagetest.FindFiles(test.options.FS, testDirectory, secret); len(files) > 0 {
-		violation = fmt.Errorf("%v hold the value after the erasure bound", files)
-	}
-	knownbug.ExpectFailure(t, "erasure_exceptions", violation)
+	require.Less(t, peer.getTime()-test.getTime(), DefaultErasureBound/8, "the vote log expires by the applied slot")
+	installSnapshot(t, peer.storage.Store, test.storage.Store)
 }

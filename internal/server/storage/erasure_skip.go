@@ -13,8 +13,8 @@ import (
 
 // Erasure and retention measure time in applied slots, so a store without batches erases nothing. That
 // of a quarantined replica therefore skips the slots that the cluster has resolved without it. Its stored
-// results, records and garbage then expire as on an idle node. Its rows stay, but are older than its
-// applied slot, so it counts as discarded.
+// results, records and garbage then expire as on an idle node. Its rows stay until IsRowErasureDue, but are
+// older than its applied slot, so it counts as discarded.
 
 // getMinSkippedAge returns how far a store must trail before it first skips slots. Until then it can
 // still catch up from records. The delay fits the twelfth of the bound that erasure leaves unused.
@@ -38,6 +38,26 @@ func (s *Store) getAppliedMetadata() (applied schema.Metadata, err error) {
 		return nil
 	})
 	return applied, err
+}
+
+// DiscardSkippedStore replaces SkipSlots once the rows must be erased too, because no deletion reaches them.
+// It discards the store whenever that trails the slot of SkipSlots by getMinSkippedAge.
+func (s *Store) DiscardSkippedStore(stream io.ReadWriter) error {
+	bounds, err := snapshot.RequestBounds(stream)
+	if err != nil {
+		return err
+	}
+	s.SetRedundantSlot(max(bounds.RecordsNeededAfter, 1) - 1)
+	if slot := s.GetErasureDiscardSlot(); slot != 0 {
+		return s.DiscardStore(slot)
+	}
+	return nil
+}
+
+// IsRowErasureDue reports whether DiscardSkippedStore must take over in a store that was quarantined at slot.
+// The rows are evidence, so they stay for seven eighths of the bound.
+func (s *Store) IsRowErasureDue(slot state.Slot) bool {
+	return s.IsDiscarded() && records.GetSlotAge(slot, s.GetAppliedSlot()) >= s.options.ErasureBound/8*7-s.options.getMinSkippedAge()
 }
 
 // SkipSlots durably advances the store, without changing a row, to a slot that a majority of every group has
