@@ -209,9 +209,7 @@ func (c *Coordinator) findRefusal(pending *call, kind admissionKind) (full *wind
 	if c.exceedsOutageBudget(&pending.plan) {
 		full = &c.admission.outageWindow
 	}
-	if budget := c.findDeletionBudget(pending); budget != nil && !budget.hasRoom(kind) {
-		full = &budget.window
-	}
+	full = cmp.Or(c.findFullDeletionBudget(pending, kind), full)
 	if err := c.findUnavailability(pending); err != nil {
 		return nil, err
 	}

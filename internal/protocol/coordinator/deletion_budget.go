@@ -22,6 +22,8 @@ const (
 	version5ResultBytes = 6 << 20
 	// The keys of a deletion have requestCopyCount copies for about requestLifetime: in the vote log, the records and the tombstones.
 	requestCopyCount, requestLifetime = 3, 10 * time.Second
+	// Only its home group limits a deletion of up to maxSmallDeletionBytes, so that one full group does not slow those of the others.
+	maxSmallDeletionBytes = 256
 )
 
 var errDeletionsLimited = newRefusal(txn.CodeOverloaded,
@@ -30,7 +32,7 @@ var errDeletionsLimited = newRefusal(txn.CodeOverloaded,
 var errDeletionTooLarge = newRefusal(txn.CodeUnavailable,
 	"the disks of a replica group are nearly full, and have no room to log this request; delete fewer keys per transaction", unavailableRetryAfter)
 
-// deletionBudget is this coordinator's token bucket for the results of deletions in one home group.
+// deletionBudget is this coordinator's token bucket for the requests and results of deletions in one group.
 type deletionBudget struct {
 	window        window // It has no limit, and queues the calls that exceed the budget.
 	balanceBytes  float64
@@ -65,12 +67,24 @@ func (c *Coordinator) isDeletionTooLarge(plan *txn.Plan) bool {
 	}) && isDeletion(plan)
 }
 
-// findDeletionBudget returns the current budget that limits pending, or nil.
-func (c *Coordinator) findDeletionBudget(pending *call) *deletionBudget {
-	plan := &pending.plan
-	group := plan.Groups[0]
-	rate := c.getDeletionRate(group)
+// findFullDeletionBudget returns the window of the first budget that has no room for pending, or nil.
+func (c *Coordinator) findFullDeletionBudget(pending *call, kind admissionKind) *window {
+	for _, group := range pending.plan.Groups {
+		if budget := c.findDeletionBudget(pending, group); budget != nil && !budget.hasRoom(kind) {
+			return &budget.window
+		}
+	}
+	return nil
+}
+
+// findDeletionBudget returns the current budget of group if that limits pending, or nil. Only the home group stores a result,
+// but all log the request, which version5ResultBytes does not count.
+func (c *Coordinator) findDeletionBudget(pending *call, group int) *deletionBudget {
+	plan, rate := &pending.plan, c.getDeletionRate(group)
 	if rate == 0 || pending.spaceRefusal != nil || !isDeletion(plan) {
+		return nil
+	}
+	if group != plan.Groups[0] && (c.context.View.Groups[group].DeletionRate == 0 || plan.Size <= maxSmallDeletionBytes) {
 		return nil
 	}
 	budget, now := c.admission.deletions[group], c.context.Now
@@ -87,10 +101,17 @@ func (b *deletionBudget) hasRoom(kind admissionKind) bool {
 
 // reserveResult follows the admission of pending.
 func (c *Coordinator) reserveResult(pending *call) {
-	if budget := c.findDeletionBudget(pending); budget != nil {
-		pending.deletionBudget, pending.countsOutputs = budget, c.context.View.Groups[pending.plan.Groups[0]].DeletionRate != 0
-		if budget.reservedBytes += getMaxResultBytes(pending); pending.countsOutputs {
+	for index, group := range pending.plan.Groups {
+		budget, hasRate := c.findDeletionBudget(pending, group), c.context.View.Groups[group].DeletionRate != 0
+		if budget == nil {
+			continue
+		}
+		if hasRate {
 			budget.balanceBytes -= c.getRequestCharge(&pending.plan)
+		}
+		if index == 0 {
+			pending.deletionBudget, pending.countsOutputs = budget, hasRate
+			budget.reservedBytes += getMaxResultBytes(pending)
 		}
 	}
 }

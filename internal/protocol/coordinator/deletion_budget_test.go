@@ -1,7 +1,6 @@
 package coordinator_test
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -121,9 +119,12 @@ func TestDeletionsOfLongKeysAreLimitedOutsideTheirHomeGroup(t *testing.T) {
 		request.Operations = append(request.Operations[:1], slices.Repeat([]txn.Operation{deletion}, 200)...)
 		h.submitCall(txn.Call{Request: request})
 	}
-	var violation error
-	if h.getAdmittedCount() == callCount {
-		violation = errors.New("all calls are admitted, although each uses up the rate of the other group")
-	}
-	knownbug.ExpectFailure(t, "batched_deletions_fill_disk", violation)
+	require.Equal(t, 1, h.getAdmittedCount(), "each call uses up the rate of the other group")
+
+	h.runFor(time.Minute)
+	admittedCount := h.getAdmittedCount()
+	request := h.newRequest(txn.Delete)
+	request.Operations = append(request.Operations[:1], deletion)
+	h.submitCall(txn.Call{Request: request})
+	require.Equal(t, admittedCount+1, h.getAdmittedCount(), "the debt is paid")
 }
