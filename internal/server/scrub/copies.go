@@ -46,7 +46,13 @@ func (s *Scrubber) adoptPosition(slot state.Slot, position scrubPosition) error 
 }
 
 // AcceptVerifiedSnapshot implements replica.Scrubber. During a dispute, both peers may have had one side's writes.
+// A peer with an unverified copy agrees with its source anyway, so the store then stays unverified.
 func (s *Scrubber) AcceptVerifiedSnapshot() {
+	hasCopy := func(file *scrubFile) bool { return file.FirstSlot != 0 && file.FirstCopiedSlot == 0 }
+	if file := s.fetchPeerFile(s.Context, hasCopy); hasCopy(&file) {
+		s.Logger.Warn("the installed snapshot counts as unverified, because a peer that may have confirmed it has an unverified copy")
+		return
+	}
 	s.changeScrubFile(func(file *scrubFile) {
 		file.FirstCopiedSlot = admin.NoCopiedSlot
 		for _, mismatch := range file.EffectMismatches {

@@ -2,6 +2,7 @@ package scrub
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -37,4 +38,16 @@ func openScrubber(t *testing.T, h *host.Host, disk vfs.FS) *Scrubber {
 	hosttest.OpenStorage(t, h, storage.Options{FS: disk})
 	require.NoError(t, s.Load())
 	return s
+}
+
+func TestPeerWithAnUnverifiedCopyVerifiesNoSnapshot(t *testing.T) {
+	for _, expected := range []state.Slot{0, admin.NoCopiedSlot} {
+		_, b, c := openCaughtUpScrubbers(t)
+		b.changeScrubFile(func(file *scrubFile) { file.FirstCopiedSlot = expected })
+		require.Eventually(t, func() bool { // A query may time out.
+			err := c.ResetFirstSlot()
+			c.AcceptVerifiedSnapshot()
+			return err == nil && c.file.Load().FirstCopiedSlot == expected
+		}, time.Minute, time.Millisecond)
+	}
 }

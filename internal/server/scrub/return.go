@@ -19,8 +19,8 @@ import (
 
 const mismatchQueryTimeout = 2 * time.Second
 
-// fetchMismatches returns the file of the first peer that answers, or an empty one.
-func (s *Scrubber) fetchMismatches(ctx context.Context) (file scrubFile) {
+// fetchPeerFile returns the first file of a peer that isSelected accepts, or an empty one.
+func (s *Scrubber) fetchPeerFile(ctx context.Context, isSelected func(*scrubFile) bool) (file scrubFile) {
 	ctx, cancel := context.WithTimeout(ctx, mismatchQueryTimeout)
 	defer cancel()
 	var queries sync.WaitGroup
@@ -28,7 +28,7 @@ func (s *Scrubber) fetchMismatches(ctx context.Context) (file scrubFile) {
 	for _, peer := range s.ListGroupPeers() {
 		queries.Go(func() {
 			var received scrubFile
-			if s.UseStream(ctx, peer, host.MismatchStream, func(stream net.Conn) error { return newScrubDecoder(stream).Decode(&received) }) == nil {
+			if s.UseStream(ctx, peer, host.MismatchStream, func(stream net.Conn) error { return newScrubDecoder(stream).Decode(&received) }) == nil && isSelected(&received) {
 				once.Do(func() { file = received })
 				cancel()
 			}
@@ -40,7 +40,7 @@ func (s *Scrubber) fetchMismatches(ctx context.Context) (file scrubFile) {
 
 // AddStoredEvidence adds this store's rows to the group's open mismatches. It must precede the first replica.
 func (s *Scrubber) AddStoredEvidence(ctx context.Context) error {
-	peerFile := s.fetchMismatches(ctx)
+	peerFile := s.fetchPeerFile(ctx, func(*scrubFile) bool { return true })
 	received, settled := omitSettled(peerFile.Mismatches, s.file.Load().Settled), peerFile.Settled
 	if len(received)+len(settled)+len(peerFile.EffectMismatches) == 0 {
 		return nil

@@ -107,6 +107,7 @@ func TestInlineValueIsErasedWhileNoCompactionStarts(t *testing.T) {
 	for range 8 {
 		test.applyAfter(DefaultErasureBound/4, state.WriteBatch{})
 	}
+	require.Greater(t, test.getTime()-test.storage.GetMetrics().ErasedSlot.GetEndTime(), DefaultErasureBound, "ForestampErasureLate fires")
 	var violation error
 	if paths := storagetest.FindFiles(base, testDirectory, inlineRow.Value); len(paths) > 0 {
 		violation = fmt.Errorf("the deleted value is in %v after twice the erasure bound", paths)
