@@ -15,7 +15,7 @@ Equal digests make a shard final, so nothing that happens to a replica afterward
 | The scrubber's 64-bit hash | SHA-256 made the second replica no slower than the source, and the manifest keeps the digest for years. |
 | A majority for every shard | With five replicas it costs a third read, and fails more often. After any difference all replicas are asked, and the most frequent digest wins. |
 
-Two replicas can share an error if one has copied from the other. A difference without a majority that the scrubber knows therefore still fails the backup. An unknown one is found only if one of the two [reports an unverified copy](bugs/backup_verified_by_a_copy.md).
+Two replicas can share an error if one has copied from the other. A difference without a majority that the scrubber knows therefore still fails the backup. If one of the two [reports an unverified copy](bugs/backup_verified_by_a_copy.md), the other replicas must agree too.
 At first only the source and the verifier reported such differences, and only until each shard's end. An independent review restored the probe of all replicas at the end of the group and of the command.
 It also disputes a shard whose source and verifier are both contradicted, which takes five replicas. A dispute about effects names no shard, so all its replicas are asked for their digests.
 

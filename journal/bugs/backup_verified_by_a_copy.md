@@ -6,10 +6,14 @@
 
 **Cause.** Any two equal digests made a shard final, although each replica reports whether it holds an unverified copy.
 
-**Fix.** Unless two replicas without such a copy agree on a shard, all that answer are asked for its digest, and a difference makes it disputed.
-Two cases remain, in which no replica has a different digest to compare: a cluster with one region, and a group whose other replicas are all down or lack the cut.
-Failing every such backup was rejected, since it would leave a group without any during the outage that caused the copy. Nor does it detect an error that two replicas made independently.
+**Fix.** Unless two replicas without such a copy agree on a shard, every replica that no majority has contradicted must have its digest. Otherwise the shard is disputed.
+The first version asked only the replicas that answered, so that a group would keep getting backups during the outage that caused the copy. It still wrote the wrong value with exit code 0 while the third replica was down.
+A disputed backup is complete, and `restore --allow-unverified` loads it, so failing the command takes no backup from the operator.
 
-**Cost.** While a source or a verifier has an unverified copy, further replicas read the group after the copy, at the same rate limit.
+**Cost.** While a source or a verifier has an unverified copy, further replicas read the group after the copy, at the same rate limit. If one of those is absent, every backup and export fails. So does a resumed backup
+whose earlier run had finished that group, because the manifest keeps only two digests. An archiver would then take a base every 10 minutes, so it now takes one per `--base-interval` until the replica is ready.
 
-**Test.** `backup.TestReplicaWithAnUnverifiedCopyConfirmsNoShard`. `TestCopyOfTheSourceVerifiesNoShardWhileTheThirdReplicaIsDown` is expected to fail.
+No comparison detects an error in a cluster of one region, or one that two replicas have made independently.
+
+**Tests.** `backup.TestReplicaWithAnUnverifiedCopyConfirmsNoShard`, `backup.TestCopyOfTheSourceVerifiesNoShardWhileTheThirdReplicaIsAbsent`, `backup.TestCopyNeedsNoAbsentReplicaThatIsContradictedOrRedundant`,
+`archive.TestArchiverRepeatsADisputedBaseOnlyOnceItsGroupIsComplete`.

@@ -17,8 +17,12 @@
 | 300 | 8 | All three disks without a free block, in 1 of 1 | The group served, but one disk had no free block, in 2 of 2 |
 | 100 | 14 | 116 batches; one disk without a free block | 107 and 78 batches; one disk without a free block in the first |
 
-**Cost and limits.** Large batches are slower or refused on nearly full small disks, and other deletions wait behind their debt. Tombstones stay until a compaction and the rate is that of a majority,
-so the fullest replica can still run out. The keys that a `delete_prefix` finds are not charged, and only the home group's budget is. Through that gap, a model-run test filled two of three disks in 2 of 4 runs,
-with batches whose first key was in another group. That is open: a call waits in the queue of one budget, and would need those of all its groups.
+**Cost and limits.** Large batches are slower or refused on nearly full small disks, and other deletions wait behind their debt. Tombstones stay until a compaction.
 
-**Test.** `coordinator.TestDeletionsOfLongKeysAreLimitedByTheirRequestSize`; `TestDeletionsOfLongKeysAreLimitedOutsideTheirHomeGroup` is an expected failure.
+**Second fix.** Only the home group's budget was charged. Through that gap, a model-run test filled two of three disks in 2 of 4 runs, with batches whose first key was in another group. A deletion over 256 bytes now waits for the budget of each of its groups,
+and is charged to all. Each logs the whole request, so batches that span several nearly full groups are slower. Those runs on real disks were not repeated.
+
+**Tests.** `coordinator.TestDeletionsOfLongKeysAreLimitedByTheirRequestSize`, `coordinator.TestDeletionsOfLongKeysAreLimitedOutsideTheirHomeGroup`. `TestKeysOfADeletePrefixAreLimitedOutsideTheHomeGroup` is expected to fail.
+
+**What remains.** The budget is that of a majority, so that one full disk does not stop the deletions of its group, and that disk can run out. Smaller requests are not charged outside their home group, nor are the keys that a `delete_prefix` finds,
+which its coordinator does not know at admission.

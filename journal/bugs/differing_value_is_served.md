@@ -45,3 +45,6 @@ A wrong value also travels in reports to other groups. That normally reaches one
 have subscribed to the wrong replica's reports, a majority can take it, but [does not outvote the correct replica](report_outvotes_correct_replica.md).
 
 **Test.** `localcluster.TestValueThatDiffersOnOneReplicaIsNeverServed`, an expected failure.
+
+**Why it stays.** A replica that is valid by itself cannot tell, and both prototypes that asked a second region failed to close the bug: a wrong report or a copied write makes two regions agree on the wrong value.
+Only a majority of independent executions would, and a bare majority could then neither answer nor catch up, so the store would no longer survive the loss of a minority of its regions.

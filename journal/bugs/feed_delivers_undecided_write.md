@@ -1,15 +1,24 @@
-# At an undecided difference the feed waits for a whole pass, and then delivers either side's write (open)
+# After an undecided difference the feed delivered either side's write
 
 **Found by** the review of [the confirmation of changes](archive_keeps_contradicted_value.md).
 
-**Symptom.** Replicas execute a write differently, and no independent majority decides. The feed and the archive stop there until the operator has written the correct values and a whole background pass has agreed.
-If that exceeds the retention, tokens expire and the archive has a gap. Otherwise a consumer gets the write of the replica that it reads, and later the correction.
+**Symptom.** Three real processes had the balances 100, 900 and 500, and a client added 1. Once the operator had written the correct value and a background pass had agreed, a consumer got 901, and then the correction.
 
-**Cause.** Digests do not name keys, so only a pass shows that the stores are equal again. It says nothing about the records, which still differ.
+**Cause.** A pass shows that the stores are equal again. It says nothing about the records, which still differ.
 
-**Partial fix.** That pass now runs [at the rate of snapshots](unverified_snapshot_copies_wrong_row.md): by calculation 4.6 hours per TB instead of 3 days. It still takes 4 minutes with 4,000 shards, and records can expire by size sooner.
+**Fix.** A replica stores the slots from the dispute's first until two minutes into the pass that has ended it. The reader of a page in that range compares its users' writes with those of every other replica, and stops before the first slot that differs.
+The watch then ends with `TOKEN_EXPIRED`, a message that names the cause, and the token after that slot. The archive gets a gap. In the same run the consumer got the write before, that error, and from its token the correction.
 
-**Why the rest stays.** No replica knows which write was correct. Omitting it would hide a write that clients have seen, and ending every token before it would turn each dispute into a gap of the archive.
-A flag on the transaction would be honest, but changes the API, and needs a durable list of the disputed windows.
+| Option | Outcome |
+| --- | --- |
+| Omit the write | Rejected: it would hide a write that clients have seen. |
+| End every token in the range | Used only before version 6, whose pages cannot carry the mark. It takes hours of undisputed writes from a consumer, also after a dispute about a read. |
+| A flag on the transaction | Rejected: a consumer that does not know it would still take the wrong value. |
 
-**Tests.** `scrub.TestDisputeAboutEffectsEndsBeforeAWholePass` and `divergence.TestDisputedWriteIsNeverConfirmed`, both expected to fail.
+**Cost.** A consumer that continues loses the transactions of all groups in that slot of 2 ms. In the range, each page takes a connection and a round trip to the farthest region, and the feed waits for a replica that is down.
+If one no longer has those records, the token expires. The comparison's throughput was not measured.
+
+**Limits.** A write that [all replicas have copied](wrong_write_is_copied_by_every_replica.md) is equal everywhere, and is delivered. By the code, so is one that a replica has copied without learning of the dispute, which it does only from digests and at its start.
+Both belong to [the difference that no majority decides](undecided_difference_keeps_serving.md). The [wait for the pass](feed_waits_for_whole_pass.md) remains.
+
+**Tests.** `feed.TestFeedRefusesOnlyTheSlotInWhichReplicasDiffer`, `feed.TestFeedDeliversNoUndecidedSlotThatItCannotCompare`, `scrub.TestOnlyADisputeThatNoMajorityEndsLeavesUndecidedSlots`.

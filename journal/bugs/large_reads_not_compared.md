@@ -12,6 +12,9 @@
 
 **What remains.** Reads beyond the budget, and those that meet a write. A strict read that exceeds its read allowance becomes a logged attempt, whose large result only one region sends.
 With the simulator's queues, the fix finds a wrong value in a read of 250 KiB, and none from 270 KiB on.
-Other regions would have to load the values and send a hash, which is a new message, and multiplies the memory that the allowance bounds.
 
 **Tests.** `simulation.TestWrongValueInALargeReadStopsItsReplica`. `TestEveryLargeReadIsCompared` is expected to fail.
+
+**What was tried for the rest.** A prototype had a second region send the result of each logged read. In the simulator it stopped the wrong replica after a read of 1 MiB, but the traffic between three regions rose from 24 KB to 1,072 KB per read,
+on the links that carry votes, and every region loaded the values, also in an overload. It was not kept: any reader could then delay all trades, and the wrong answer precedes the comparison anyway.
+A hash would save that traffic, but not the loads, which multiply the memory that the allowance bounds. It needs a new message, and was not built. Any budget for either leaves reads that are not compared.

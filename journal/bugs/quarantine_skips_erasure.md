@@ -13,7 +13,7 @@ ahead of its slot, so it is not a member. Deleting the whole store was rejected,
 start still compares the differing row before a snapshot replaces them.
 
 **Cost.** After a sixteenth of the bound (45 hours by default), deleting `SCRUB` leads to a snapshot. With default settings a group that has had writes no longer has the records by then.
-A deletion that the node never applied does not reach its rows.
+A deletion that the node never applied does not reach its rows, so those are [deleted shortly before the bound](erasure_exceptions.md).
 
 **Tests.** `storage.TestStoreWithoutFurtherBatchesErasesValues`, `storage.TestStoreSkipsOnlyResolvedSlotsAndThenNeedsASnapshot`,
 `localcluster.TestQuarantinedNodeErasesDeletedValuesAndKeepsItsRows`, `seedtest.TestSeedsThatDiscardStores`. The first replaces an expected failure of the same name,

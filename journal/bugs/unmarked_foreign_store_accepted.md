@@ -18,7 +18,8 @@ matches a confirmed one or a majority. That costs no availability: after a full 
 **Wrong guess.** At first an empty store needed an empty peer that was confirmed and not behind. Two confirmed replicas of three cannot advance without the third, so the one
 that had stopped last would have waited for ever. Two empty stores now match at any slots. That misses an empty foreign store in a group whose first writes no peer has flushed.
 
+**Tests.** `storetest.TestUnmarkedStoreOfAnotherClusterIsNeverServed`, `storage.TestSamplesMatchOnlyStoresWithTheSameHistory`, and `storage.TestEmptyStoreOfAnotherClusterMatchesNoPeer`, expected to fail.
+
 **Remaining.** With one region nothing can be compared. An own store with no row and no record in common with its peers waits for the operator.
 No fix is possible for one region or a majority of copies: no byte of those formats tells a foreign store from the node's own, and both would have to be refused.
-
-**Tests.** `storetest.TestUnmarkedStoreOfAnotherClusterIsNeverServed`, `storage.TestSamplesMatchOnlyStoresWithTheSameHistory`, and `storage.TestEmptyStoreOfAnotherClusterMatchesNoPeer`, expected to fail.
+An empty foreign store likewise has the same bytes as an own one, and refusing both was the wrong guess above.

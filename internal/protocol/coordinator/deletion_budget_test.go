@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -127,4 +129,20 @@ func TestDeletionsOfLongKeysAreLimitedOutsideTheirHomeGroup(t *testing.T) {
 	request.Operations = append(request.Operations[:1], deletion)
 	h.submitCall(txn.Call{Request: request})
 	require.Equal(t, admittedCount+1, h.getAdmittedCount(), "the debt is paid")
+}
+
+func TestKeysOfADeletePrefixAreLimitedOutsideTheHomeGroup(t *testing.T) {
+	const callCount = 3
+	h := newHarness(t)
+	h.context.View.Groups[otherGroup].DeletionRate = 1
+	for range callCount {
+		request := h.newRequest(txn.Delete)
+		request.Operations[1] = txn.Operation{Kind: txn.DeletePrefix, Key: "{" + otherKey + "}"}
+		h.submitCall(txn.Call{Request: request})
+	}
+	var violation error
+	if h.getAdmittedCount() == callCount {
+		violation = errors.New("all calls are admitted, although the keys of one can exceed the rate of the other group")
+	}
+	knownbug.ExpectFailure(t, "batched_deletions_fill_disk", violation)
 }

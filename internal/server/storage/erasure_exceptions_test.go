@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 )
 
 // The peer applies the deletion, and the quarantined store only skips its slot.
@@ -37,4 +39,20 @@ func TestQuarantinedStoreErasesAValueThatItsGroupDeletesLater(t *testing.T) {
 	}
 	require.Less(t, peer.getTime()-test.getTime(), DefaultErasureBound/8, "the vote log expires by the applied slot")
 	installSnapshot(t, peer.storage.Store, test.storage.Store)
+}
+
+// Another group has no quorum, and may need the record.
+func TestRecordIsErasedWhileAnotherGroupIsDown(t *testing.T) {
+	test, secret := newErasureTest(t), storagetest.GenerateBytes(storagetest.NewRandom(1), 64)
+	test.applyAfter(time.Second, state.WriteBatch{Records: []state.SlotRecord{{Data: secret}}})
+	for store, step := test.storage.Store, 0; step < 9; step++ {
+		applyBatch(t, store, &state.WriteBatch{AppliedSlot: store.GetAppliedSlot() + state.GetEndedSlot(DefaultErasureBound/8)})
+		require.NoError(t, store.Flush())
+	}
+	require.Greater(t, test.getTime()-test.storage.GetMetrics().ErasedSlot.GetEndTime(), DefaultErasureBound, "ForestampErasureLate fires")
+	var violation error
+	if files := storagetest.FindFiles(test.options.FS, testDirectory, secret); len(files) > 0 {
+		violation = fmt.Errorf("%v hold the value after the erasure bound", files)
+	}
+	knownbug.ExpectFailure(t, "erasure_exceptions", violation)
 }
