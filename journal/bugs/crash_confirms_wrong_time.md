@@ -13,10 +13,17 @@ which spread and outlasted that node. Each node now also says whether its own gr
 
 **Not chosen.** Counting a missing node as a contradiction would refuse these conditions in a region whenever one of its two nodes restarts.
 
-**What remains.** A node that has never heard enough other groups since its start trusts its own group. That takes wrong clocks on most of group 0, and half of the groups down in every region; before version 6, in its own region.
-Refusing there would stop conditions on time in every restart during such an outage, although all clocks are correct. `clock.TestStartWithoutTheOtherGroupsConfirmsNoWrongClocksOfGroup0` is expected to fail.
-The check also counts groups and not clocks, so by the code four of nine clocks confirm a wrong time if they are equally wrong, and are the majorities of two groups.
+**Second fix.** Three cases remained, and the clock model showed each confirming a time that most clocks contradicted.
 
-**Cost.** One byte per heartbeat. A refusal outlasts the correction of the clocks while half of the groups are down.
+| Case | Rule |
+| --- | --- |
+| A node had not heard the other groups since its start | Without a verdict, half of all wall clocks must be known to agree |
+| The majorities of most groups were wrong, but only 6 of 15 clocks | An agreement counts clocks: those of the own group, and a majority for each other one that agrees. With fewer than half, one contradicting group decides |
+| Before version 6, an agreement outlasted the local nodes while cluster time followed wrong clocks | It ends when cluster time has moved by 125 ms, or a node that sends no verdict reports a distant clock |
 
-**Tests.** `clock.TestMissingGroupsDoNotConfirmTheWrongClocksOfGroup0`, the two tests after it, and `simulation.TestMissingNodesOfTheGroupThatContradictsClusterTimeDoNotConfirmIt`.
+Sending each group's exact count would refuse less, but only from version 6.
+
+**Cost.** One byte per heartbeat. A refusal outlasts the correction of the clocks while half of the groups are down. A node that restarts while it can count under half of the clocks refuses conditions on time although all are correct:
+with five regions, from 5 of 22 groups down in every region, or before version 6 in its own.
+
+**Tests.** `clock/wall_check_test.go`, from `TestMissingGroupsDoNotConfirmTheWrongClocksOfGroup0` on, and `simulation.TestMissingNodesOfTheGroupThatContradictsClusterTimeDoNotConfirmIt`.

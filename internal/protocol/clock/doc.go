@@ -27,6 +27,7 @@
 // # Confirmation
 //
 // Cluster time never stops or goes back, so it can disagree with the wall clocks. It is confirmed while the median wall clock of the node's
-// group is within 250 ms of it, whatever the missing clocks read, and those of fewer than half of the groups contradict it. A node that hears
-// no majority keeps its last confirmation while its own wall clock keeps its distance. Conditions on time and bounds on staleness need that.
+// group is within 250 ms of it, whatever the missing clocks read, those of fewer than half of the groups contradict it, and at least half of
+// all wall clocks are known to agree. An agreement outlasts the loss of other groups until cluster time moves by 125 ms or the node restarts. A node that
+// hears no majority keeps its last confirmation while its own wall clock keeps its distance. Conditions on time and bounds on staleness need that.
 package clock

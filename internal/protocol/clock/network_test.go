@@ -63,6 +63,7 @@ type network struct {
 	downtime   time.Duration // True time is StartTime + downtime + now.
 	extraDelay time.Duration
 	linkDelays map[[2]topology.NodeID]time.Duration // Additional one-way delay by sender and receiver.
+	isVersion5 bool                                 // Heartbeats lack the fields of version 6.
 }
 
 // newNetwork returns hosts whose clocks are 50 ms off in alternating directions
@@ -168,6 +169,9 @@ func (n *network) sendHeartbeats(from topology.NodeID) {
 		if n.isNeighbor(from, to) {
 			delay := n.getBaseDelay(from, to) + n.extraDelay + n.linkDelays[[2]topology.NodeID{from, to}] + time.Duration(n.random.ExpFloat64()*float64(time.Millisecond))
 			message := heartbeat{from: from, decidedTime: sender.decidedTime, sample: sender.NewSample(to), arrivalAt: n.now + delay}
+			if n.isVersion5 {
+				message.sample.GroupsVerdict = 0
+			}
 			n.hosts[to].inbox = append(n.hosts[to].inbox, message)
 		}
 	}

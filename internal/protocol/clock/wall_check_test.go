@@ -1,15 +1,15 @@
 package clock_test
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/protocol/clock"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -171,9 +171,98 @@ func TestStartWithoutTheOtherGroupsConfirmsNoWrongClocksOfGroup0(t *testing.T) {
 	n.restartAllHosts(time.Hour)
 	n.runFor(settlingTime)
 	require.Less(t, n.listErrors()[0], -9*time.Minute)
-	var violation error
-	if n.hosts[0].IsConfirmedByWalls() {
-		violation = errors.New("node 0 confirms a time that 12 of 15 wall clocks contradict")
+	n.requireNoWrongConfirmation(t, settlingTime)
+}
+
+func TestStartDuringAnOutageConfirmsTimeOnceHalfOfTheClocksAreHeard(t *testing.T) {
+	n, _ := startNetwork(t)
+	for _, h := range n.hosts[10:] {
+		h.silent = true
 	}
-	knownbug.ExpectFailure(t, "crash_confirms_wrong_time", violation)
+	n.restartAllHosts(time.Hour)
+	n.runFor(settlingTime)
+	require.True(t, n.isConfirmed())
+}
+
+func TestMajoritiesOfMostGroupsDoNotOutvoteMostClocks(t *testing.T) {
+	for _, isVersion5 := range []bool{false, true} {
+		t.Run(fmt.Sprint("isVersion5=", isVersion5), func(t *testing.T) {
+			n, _ := startNetwork(t)
+			n.isVersion5 = isVersion5
+			n.stepWalls(10*time.Minute, 3, 4, 8, 9, 10, 11, 12, 13, 14)
+			n.runFor(time.Second)
+			require.False(t, n.hosts[0].IsConfirmedByWalls(), "9 of 15 wall clocks contradict cluster time")
+			n.hosts[10].silent = true
+			n.runFor(settlingTime)
+			require.False(t, n.hosts[0].IsConfirmedByWalls(), "after the loss of node 10")
+
+			n.stepWalls(-10*time.Minute, 3, 4)
+			n.runFor(settlingTime)
+			require.True(t, n.hosts[0].IsConfirmedByWalls(), "8 of 15 wall clocks agree")
+		})
+	}
+}
+
+func TestAgreementOfMissingGroupsEndsWhenClusterTimeFollowsWrongClocks(t *testing.T) {
+	n, _ := startNetwork(t)
+	n.isVersion5 = true
+	n.hosts[5].silent, n.hosts[10].silent = true, true
+	n.runFor(settlingTime)
+	require.True(t, n.hosts[0].IsConfirmedByWalls())
+	n.stepWalls(10*time.Minute, 0, 1, 2)
+	n.runCoarselyFor(time.Hour + time.Minute)
+	n.runFor(settlingTime)
+	require.Greater(t, n.listErrors()[0], 9*time.Minute)
+	n.requireNoWrongConfirmation(t, time.Second)
+}
+
+// The other two replicas are needed for a majority, so node 0 may confirm no time that is over MaxWallDistance from either's wall clock.
+func TestWrongRateOnLongLinksWidensNoTolerance(t *testing.T) {
+	for _, driftPPM := range []time.Duration{-150_000, -80_000, -40_000, -10_000, 10_000, 40_000, 80_000, 150_000} {
+		t.Run(fmt.Sprint(int(driftPPM)), func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork()
+			n.extraDelay, n.tick = 150*time.Millisecond, 2*time.Millisecond
+			n.runFor(settlingTime)
+			n.setRegionsSilent(true, 3, 4)
+			n.runFor(5 * time.Second)
+			require.True(t, n.hosts[0].IsConfirmedByWalls())
+			n.setDrift(0, driftPPM)
+			var maxDistance time.Duration
+			for range 40 * time.Second / n.tick {
+				n.runTick()
+				for _, peer := range n.hosts[1:3] {
+					if _, wall := peer.readClocks(n.now); n.hosts[0].IsConfirmedByWalls() {
+						maxDistance = max(maxDistance, (n.hosts[0].GetClusterTime() - wall).Abs())
+					}
+				}
+			}
+			t.Logf("largest confirmed distance %v", maxDistance)
+			require.LessOrEqual(t, maxDistance, clock.MaxWallDistance)
+		})
+	}
+}
+
+func TestSamplesThatHaveWaitedDuringAPauseCountAsNoDrift(t *testing.T) {
+	n, _ := startNetwork(t)
+	for _, pause := range []time.Duration{time.Second, 3 * time.Second} {
+		n.hosts[0].paused = true
+		n.runFor(pause)
+		n.hosts[0].paused = false
+		n.runFor(time.Second)
+		for range 8 * time.Second / n.tick {
+			n.runTick()
+			require.True(t, n.isConfirmed(), "at %v, after a pause of %v", n.now, pause)
+		}
+	}
+}
+
+func TestChangeOfTheDelaysKeepsTheConfirmation(t *testing.T) {
+	n, _ := startNetwork(t)
+	for _, n.extraDelay = range []time.Duration{100 * time.Millisecond, 0} {
+		for range 8 * time.Second / n.tick {
+			n.runTick()
+			require.True(t, n.isConfirmed(), "at %v", n.now)
+		}
+	}
 }
