@@ -199,11 +199,11 @@ groups:
           summary: "The {{ $labels.role }} role of {{ $labels.instance }} is {{ $value | humanizePercentage }} busy."
           runbook_url: https://github.com/forestamp/forestamp/blob/main/docs/operations.md#latency-and-refusals
       - alert: ForestampClockOffsetLarge
-        expr: abs(forestamp_clock_offset_seconds) > 1
-        for: 10m
+        expr: abs(forestamp_clock_offset_seconds) > 0.25
+        for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "The wall clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from cluster time."
+          summary: "The wall clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from cluster time. Conditions on time need most clocks within 250 ms."
           runbook_url: https://github.com/forestamp/forestamp/blob/main/docs/operations.md#clocks
       - alert: ForestampClusterTimeWrong
         expr: quantile(0.5, abs(forestamp_clock_offset_seconds)) > 60

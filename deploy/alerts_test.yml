@@ -6,6 +6,14 @@ evaluation_interval: 1m
 tests:
   - interval: 1m
     input_series:
+      - {series: 'forestamp_clock_offset_seconds{job="forestamp", instance="a0"}', values: '-0.3+0x5'}
+      - {series: 'forestamp_clock_offset_seconds{job="forestamp", instance="a1"}', values: '0.2+0x5'}
+    promql_expr_test:
+      - eval_time: 3m
+        expr: count by (instance) (ALERTS{alertstate="firing", alertname="ForestampClockOffsetLarge"})
+        exp_samples: [{labels: '{instance="a0"}', value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'forestamp_needs_attestation{job="forestamp", instance="a0"}', values: '0 1 0 1 1'}
     promql_expr_test:
       - eval_time: 2m

@@ -14,7 +14,7 @@ func TestDiagnoseClusterReportsClusterTimeFarFromAMajority(t *testing.T) {
 	for _, name := range []string{"a0", "b0", "c0"} {
 		cluster.Members = append(cluster.Members, &adminv1.Member{Name: name, Status: &adminv1.NodeStatus{
 			ClusterId: "id", Ready: true, Voting: true, ClockSynchronized: true,
-			ClusterTimeNs: time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC).UnixNano(), ClockOffsetMs: 59_000,
+			ClusterTimeNs: time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC).UnixNano(), ClockOffsetMs: 250,
 		}})
 	}
 	cluster.Members[0].Status.ClockOffsetMs = 3_600_000
@@ -24,6 +24,11 @@ func TestDiagnoseClusterReportsClusterTimeFarFromAMajority(t *testing.T) {
 	cluster.Members[2].Status.ClockOffsetMs = -3_600_000
 	DiagnoseCluster(cluster)
 	require.Equal(t, []string{
-		"cluster time 2030-01-01T12:00:00Z is over 1m0s from a majority of the wall clocks of group 0; node c0 reads 2030-01-01T13:00:00Z",
+		"cluster time 2030-01-01T12:00:00Z is over 250ms from a majority of the wall clocks of group 0, which refuses conditions on time; node c0 reads 2030-01-01T13:00:00Z",
 	}, cluster.Problems)
+
+	cluster.Members[0].Status.ClockSynchronized, cluster.Members[2].Status.ClockOffsetMs = false, 300
+	DiagnoseCluster(cluster)
+	require.Contains(t, cluster.Problems, "cluster time 2030-01-01T12:00:00Z is over 250ms from a wall clock that is needed for a majority of group 0, "+
+		"which refuses conditions on time; node c0 reads 2030-01-01T11:59:59.7Z")
 }
