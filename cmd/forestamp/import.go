@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -37,6 +38,7 @@ or an interruption, the same command resumes it.`,
 	var options importer.InputOptions
 	command.Flags().BoolVar(&options.IsVerbatim, "verbatim", false, `import fields such as "1,000", " a", "NULL" or "" as that text, instead of stopping at them`)
 	command.Flags().BoolVar(&options.IgnoresUnknownFields, "ignore-unknown-fields", false, "drop the JSON members and CSV columns with other names")
+	command.Flags().BoolVar(&flags.allowsRewrite, "allow-rewrite", false, "resume even if records may be written twice, over later updates of their keys")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		path, size := arguments[0], int64(0)
 		if path == "-" {
@@ -57,6 +59,7 @@ or an interruption, the same command resumes it.`,
 		if err != nil {
 			return err
 		}
+		guard := newFutureKeyGuard(command, cluster, time.Now())
 		if err := flags.refreshGroups(command.Context(), cluster); err != nil {
 			return err
 		}
@@ -74,6 +77,9 @@ or an interruption, the same command resumes it.`,
 		source, err := importer.NewSource(io.TeeReader(input, meter), options)
 		if err != nil {
 			return err
+		}
+		if !flags.allowsFutureKeys {
+			source = &guardedSource{Source: source, guard: guard}
 		}
 		if err := flags.loadRecords(command, cluster, source, checkpoint, meter, nil, closeInput); err != nil {
 			return err

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/tools/importer"
 	"github.com/forestamp/forestamp/internal/tools/progress"
@@ -18,9 +20,11 @@ import (
 // loadFlags holds the flags of import and restore.
 type loadFlags struct {
 	*connectFlags
-	checkpointPath string
-	concurrency    uint16
-	rateMiB        uint32
+	checkpointPath   string
+	concurrency      uint16
+	rateMiB          uint32
+	allowsFutureKeys bool
+	allowsRewrite    bool // Only import has this flag.
 }
 
 func addLoadFlags(command *cobra.Command, defaultCheckpoint string) *loadFlags {
@@ -29,6 +33,8 @@ func addLoadFlags(command *cobra.Command, defaultCheckpoint string) *loadFlags {
 	command.Flags().Uint16Var(&f.concurrency, "concurrency", importer.DefaultConcurrency,
 		"highest `count` of transactions in flight per replica group")
 	command.Flags().Uint32Var(&f.rateMiB, "rate-mib-per-s", 0, "highest `rate` for each replica group (default: the capacity that other clients leave)")
+	command.Flags().BoolVar(&f.allowsFutureKeys, "allow-future-keys", false,
+		"load appended keys whose positions are ahead of cluster time, so that later appends sort before them")
 	return f
 }
 
@@ -62,6 +68,19 @@ func (f *loadFlags) printResumption(command *cobra.Command, checkpoint *importer
 	}
 }
 
+// readReceipts returns nil for a restore, during which no client can update a key.
+func (f *loadFlags) readReceipts(ctx context.Context, cluster *adminv1.ClusterStatus, session *importer.FencedSession, checkpoint *importer.Checkpoint) (*importer.Receipts, error) {
+	if checkpoint.SourceID != "" {
+		return nil, nil
+	}
+	isFinalized := slices.ContainsFunc(cluster.Members, func(member *adminv1.Member) bool { return member.Status.GetVersions().GetActive() >= wire.Version6 })
+	receipts, err := importer.ReadReceipts(ctx, session, checkpoint, importer.ReceiptOptions{IsSupported: isFinalized, AllowsRewrite: f.allowsRewrite})
+	if errors.Is(err, importer.ErrUncertainRecords) {
+		err = fmt.Errorf("%w; pass --allow-rewrite if no client has written those keys", err)
+	}
+	return receipts, err
+}
+
 func (f *loadFlags) loadRecords(command *cobra.Command, cluster *adminv1.ClusterStatus, source importer.Source, checkpoint *importer.Checkpoint, meter *progress.Meter, metadata map[string]string, interruptSource func()) error {
 	c, err := f.connectClient(command.Context(), importer.GetClientOptions(client.Options{ClusterID: cluster.ClusterId, Metadata: metadata}))
 	if err != nil {
@@ -71,8 +90,12 @@ func (f *loadFlags) loadRecords(command *cobra.Command, cluster *adminv1.Cluster
 	started, layout := time.Now(), admin.GetLayout(cluster)
 	session := importer.NewFencedSession(c, layout)
 	session.FencesAllGroups = cluster.ShardMap.GetRevision() > 0 || cluster.Topology.GetChange() != nil
+	receipts, err := f.readReceipts(command.Context(), cluster, session, checkpoint)
+	if err != nil {
+		return err
+	}
 	recordCount, err := importer.Load(command.Context(), source, checkpoint, importer.Options{
-		Committer: session, Layout: layout,
+		Committer: session, Receipts: receipts, Layout: layout,
 		Concurrency: int(f.concurrency), BytesPerSecond: float64(f.rateMiB) * (1 << 20), InterruptSource: interruptSource,
 	})
 	meter.Stop()

@@ -11,32 +11,25 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/server/admin"
-	"github.com/forestamp/forestamp/internal/server/host"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/tools/archive"
 	"github.com/forestamp/forestamp/internal/tools/backup"
 	"github.com/forestamp/forestamp/internal/tools/importer"
 	"github.com/forestamp/forestamp/internal/tools/objectstore"
 	"github.com/forestamp/forestamp/internal/tools/progress"
-	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
-
-// maxAppendedKeyWait is the longest that a restore waits for cluster time to pass the positions of appended keys.
-const maxAppendedKeyWait = time.Minute
 
 // restoreCommand is one run of the restore command.
 type restoreCommand struct {
 	*cobra.Command
 	*loadFlags
-	groups           groupList
-	maxIDLead        *time.Duration // Nil unless the flag is set.
-	allowsFutureKeys bool
-	directory        string
-	manifest         *backup.Manifest
-	point            *archive.Point // Nil unless the location is an archive. directory is then that of its base.
-	cluster          backup.Cluster
-	statusReadAt     time.Time // The end of the query that returned cluster.Status.
+	groups       groupList
+	maxIDLead    *time.Duration // Nil unless the flag is set.
+	directory    string
+	manifest     *backup.Manifest
+	point        *archive.Point // Nil unless the location is an archive. directory is then that of its base.
+	cluster      backup.Cluster
+	statusReadAt time.Time // The end of the query that returned cluster.Status.
 	// hasBegun is set once the cluster admits this run's rows, and isComplete once it serves clients.
 	hasBegun, isComplete bool
 }
@@ -61,8 +54,6 @@ IDs from before the restore, so that no retry applies twice.`,
 	instant := addPointFlags(command)
 	isVerifyOnly := command.Flags().Bool("verify-only", false, "verify the checksums and exit; needs no cluster")
 	allowsUnverified := command.Flags().Bool("allow-unverified", false, "load a backup with disputed or unverified shards, which may hold wrong values")
-	command.Flags().BoolVar(&r.allowsFutureKeys, "allow-future-keys", false,
-		"load appended keys whose positions are ahead of the new cluster's time, so that later appends sort before them")
 	r.maxIDLead = command.Flags().Duration("max-id-lead", 0,
 		"assert that no old request ID is more than this `duration` ahead of the new cluster's time (default: derived from the backup)")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -265,12 +256,8 @@ func (r *restoreCommand) openReader(activity string, skippedCount int64) (record
 // waitForAppendedKeys ensures that each key that the new cluster appends sorts after the restored ones.
 // It reads the rows only if the source's time was ahead of the new cluster's.
 func (r *restoreCommand) waitForAppendedKeys() error {
-	var statuses []*adminv1.NodeStatus
-	for _, member := range r.cluster.Status.Members {
-		statuses = append(statuses, member.Status)
-	}
-	getClusterTime := func() time.Duration { return admin.GetMedianClusterTime(statuses...) + time.Since(r.statusReadAt) }
-	minSlot, maxSlot := uint64(state.GetEndedSlot(getClusterTime())), r.manifest.GetLastSlot()
+	guard := newFutureKeyGuard(r.Command, r.cluster.Status, r.statusReadAt)
+	minSlot, maxSlot := uint64(state.GetEndedSlot(guard.getClusterTime())), r.manifest.GetLastSlot()
 	if maxSlot < minSlot {
 		return nil
 	}
@@ -278,15 +265,8 @@ func (r *restoreCommand) waitForAppendedKeys() error {
 	key, position, err := backup.FindLastAppendedKey(reader, minSlot, maxSlot)
 	reader.Close()
 	meter.Stop()
-	lead := position.GetCommitTime() - getClusterTime()
-	switch {
-	case err != nil || lead < 0:
+	if err != nil {
 		return err
-	case lead > maxAppendedKeyWait:
-		return fmt.Errorf("the key %q ends with a position that is %v ahead of the new cluster's time, so for that long appended keys would sort before it, "+
-			"and a consumer's scan would miss them; restore later, or pass --allow-future-keys and move or delete such keys before any client appends", key, lead.Round(time.Second))
 	}
-	r.PrintErrf("Waiting %v for cluster time to pass the position of %q.\n", lead.Round(time.Second), key)
-	host.SleepContext(r.Context(), lead)
-	return r.Context().Err()
+	return guard.waitForPosition(key, position)
 }

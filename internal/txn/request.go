@@ -150,7 +150,7 @@ type Request struct {
 // AddsData reports whether the request has an operation that sets a user's key.
 func (r *Request) AddsData() bool {
 	return slices.ContainsFunc(r.Operations, func(o Operation) bool {
-		return o.Kind == Move || (o.Kind == Put || o.Kind == Add) && !topology.IsSystemKey(o.Key)
+		return o.Kind == Move || (o.Kind == Put || o.Kind == Add) && (!topology.IsSystemKey(o.Key) || IsImportReceiptKey(o.Key))
 	})
 }
 

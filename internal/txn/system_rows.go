@@ -3,6 +3,7 @@ package txn
 import (
 	"fmt"
 	"iter"
+	"strings"
 
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -11,6 +12,11 @@ const (
 	importFenceName = "import-fence"
 	// maxImportFenceBytes bounds the value of an import fence, which a group accepts even if it is low on disk space.
 	maxImportFenceBytes = 64
+
+	importReceiptPrefix       = "import-receipt/"
+	maxImportReceiptNameBytes = 64
+	// maxImportReceiptBytes holds a varint for each operation of a request.
+	maxImportReceiptBytes = 16 << 10
 )
 
 // NewImportFenceKey returns the key of the system row of group whose version the batches of an import test.
@@ -25,6 +31,20 @@ func IsImportFenceKey(key string) bool {
 	return ok && name == importFenceName
 }
 
+// NewImportReceiptKey returns the key of a system row of group, in which the import with importID lists the records of a batch. It needs version 6.
+func NewImportReceiptKey(group int, importID uint64, index int) string {
+	return topology.NewSystemKey(group, fmt.Sprintf("%s%016x/%d", importReceiptPrefix, importID, index))
+}
+
+// IsImportReceiptKey reports whether key has the prefix and the size of a result of NewImportReceiptKey.
+func IsImportReceiptKey(key string) bool {
+	if !topology.IsSystemKey(key) {
+		return false
+	}
+	_, name, ok := topology.ParseSystemKey(key)
+	return ok && strings.HasPrefix(name, importReceiptPrefix) && len(name) <= maxImportReceiptNameBytes
+}
+
 // IsImportBatch reports whether the first key is an import fence. Its other keys may have moved to other groups since the import began.
 func (p *Plan) IsImportBatch() bool { return len(p.Keys) > 0 && IsImportFenceKey(p.Keys[0].Key) }
 
@@ -34,7 +54,7 @@ type Access uint8
 // The kinds of access. The server's own requests are not validated, and may name any system row.
 const (
 	UserAccess Access = iota // None.
-	BulkAccess               // Import fences: in Get, Put and VersionEquals.
+	BulkAccess               // Import fences: in Get, Put and VersionEquals. Import receipts: in Get, Put and Delete.
 )
 
 // isImportFence reports whether access permits key as an import fence.
@@ -100,6 +120,13 @@ func (r *Request) listKeys() iter.Seq[string] {
 			}
 		}
 	}
+}
+
+func validateImportReceiptValue(value []byte) error {
+	if len(value) > maxImportReceiptBytes {
+		return fmt.Errorf("value of an import receipt has %d bytes, the limit is %d", len(value), maxImportReceiptBytes)
+	}
+	return nil
 }
 
 func validateImportFenceValue(value []byte) error {

@@ -162,8 +162,11 @@ func (o *Operation) validateFields(earlier, later []Operation, access Access) er
 	if o.AppendPosition && o.Kind != Put || (o.Reverse || o.KeysOnly || o.EndBefore != "") && o.Kind != Scan {
 		return fmt.Errorf("kind %d has an option of another kind: append_position belongs to put, and reverse, keys_only and end_before to scan", o.Kind)
 	}
-	if (o.Kind == Get || o.Kind == Put) && access.isImportFence(o.Key) {
+	if (o.Kind == Get || o.Kind == Put && !o.AppendPosition) && access.isImportFence(o.Key) {
 		return validateImportFenceValue(o.Value)
+	}
+	if (o.Kind == Get || o.Kind == Put && !o.AppendPosition || o.Kind == Delete) && access == BulkAccess && IsImportReceiptKey(o.Key) {
+		return validateImportReceiptValue(o.Value)
 	}
 	if err := validateKeyValue(o.Key, o.Value); err != nil {
 		return err

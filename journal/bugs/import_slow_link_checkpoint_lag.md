@@ -13,6 +13,4 @@ same test, at most 1 update was overwritten, 0.2 s old. [import_slow_link_stalls
 
 **Test.** `importer.TestQueuedBatchesDoNotCommitLongAfterARefusedOne`.
 
-**The last second remains.** The checkpoint and the cluster cannot be written atomically, so the records in flight at a kill are unknown. Skipping a key that has been written since the import began
-would lose the later of two records with one key. Repeating the request IDs needs the batches' bounds, which depend on timing, and works for one request window only. That leaves a receipt row for each
-batch, with its own deletion; it has not been built. Until an import has ended, a client cannot know which keys it has reached, so no client may rely on an update of any of them.
+[Receipts](resumed_import_overwrites_update.md) later removed the last second.

@@ -7,15 +7,19 @@
 **Cause.** An appended key ends with its position, which begins with cluster time. The restore considered a source that was ahead only for request IDs.
 
 **Fix.** If the backup's slot is ahead of the new cluster's time, `restore` first searches the rows for the highest position between the two. It waits for one that is at most a minute ahead, and otherwise refuses before it closes the cluster.
-`--allow-future-keys` overrides that.
+`--allow-future-keys` overrides that. `import` applies the same rule to each key as it reads it, and stops as at a bad record.
+
+An export has no slot to bound the search, and 1.2% of all hashes read as a future position. `import` therefore counts the keys that end with as many hexadecimal digits and are no position, and takes a key for appended only
+if a hash among that many would be so near with a probability under 1 in 10,000. The first key with exactly 28 digits always counts. By that bound, about 1 in 700 imports of a million hashes is refused wrongly.
+An appended key passes unnoticed only if it is far ahead and its prefix ends with a hexadecimal digit, or the input has hashes of 28 digits. No rule on the text can tell it from a hash.
 
 | Option | Why not |
 | --- | --- |
 | Start the new cluster's time at the backup's | The restore is the only way to undo a step ahead |
 | Rewrite the keys | Values and other systems may refer to them |
 | Refuse every backup that is ahead | Most have no such key |
-| Check `import` too | An export has no slot to bound the search, so keys that end with a hash would be refused at random |
+| A fixed limit on the lead for `import` | With one year, every 18,000th hash would be refused |
 
 **Cost.** One more pass over a backup that is ahead. A key that only looks appended also counts.
 
-**Tests.** `backup.TestAppendAfterARestoreSortsAfterTheRestoredKeys` and `backup.TestRestoreRefusesAnAppendedKeyThatIsFarAhead`. `TestAppendAfterAnImportSortsAfterTheImportedKeys` is expected to fail.
+**Tests.** `backup/appended_keys_test.go` and `importer.TestDetectorTellsFutureAppendedKeysFromHashes`.

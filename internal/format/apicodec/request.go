@@ -235,9 +235,9 @@ func (r *fieldReader) getText(name string) string {
 	return r.getString()
 }
 
-// getKey returns the current field, which is a key. txn.Request.ValidateFor decides who may name an import fence.
+// getKey returns the current field, which is a key. txn.Request.ValidateFor decides who may name the system rows of an import.
 func (r *fieldReader) getKey() string {
-	if key := r.getString(); txn.IsImportFenceKey(key) {
+	if key := r.getString(); txn.IsImportFenceKey(key) || txn.IsImportReceiptKey(key) {
 		return key
 	}
 	return r.getText("key")

@@ -5,7 +5,6 @@ import (
 	"io"
 
 	"github.com/forestamp/forestamp/internal/tools/importer"
-	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -13,7 +12,7 @@ import (
 func (m *Manifest) GetLastSlot() uint64 { return max(uint64(m.Slot), m.RestoredPosition.GetSlot()) }
 
 // FindLastAppendedKey returns the key of source that ends with the highest position of a slot from minSlot to maxSlot, and that position.
-// A row does not record that an append has set it, so any other key of that form counts too. The key is empty if there is none.
+// The key is empty if there is none.
 func FindLastAppendedKey(source importer.Source, minSlot, maxSlot uint64) (key string, last txn.Position, _ error) {
 	for {
 		record, err := source.ReadRecord()
@@ -24,12 +23,8 @@ func FindLastAppendedKey(source importer.Source, minSlot, maxSlot uint64) (key s
 		} else if err != nil {
 			return "", txn.Position{}, err
 		}
-		prefixBytes := max(len(record.Key)-txn.PositionTextBytes, 0)
-		if _, hasHashTag := topology.GetHashTag(record.Key[:prefixBytes]); !hasHashTag {
-			continue
-		}
-		position, err := txn.ParsePosition(record.Key[prefixBytes:])
-		if err == nil && minSlot <= position.GetSlot() && position.GetSlot() <= maxSlot && position.Compare(last) > 0 {
+		position, isAppended := importer.ParseAppendedKey(record.Key)
+		if isAppended && minSlot <= position.GetSlot() && position.GetSlot() <= maxSlot && position.Compare(last) > 0 {
 			key, last = record.Key, position
 		}
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/tools/backup"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -54,13 +53,21 @@ func TestRestoreRefusesAnAppendedKeyThatIsFarAhead(t *testing.T) {
 func TestAppendAfterAnImportSortsAfterTheImportedKeys(t *testing.T) {
 	t.Parallel()
 	target, path := startCluster(t, 1, 1), filepath.Join(t.TempDir(), "export.jsonl")
-	key := outboxPrefix + txn.NewPosition(uint64(state.GetEndedSlot(time.Duration(time.Now().UnixNano())+time.Hour)), 1).String()
-	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `{"key": %q, "value": ""}`, key), 0o600))
-	var violation error
-	if output, err := runCommand(t, target.Cluster, "import", path); err != nil {
-		require.Contains(t, output, key)
-	} else if appended := target.RequireCommit(target.ConnectClient(0), client.NewTxn().Append(outboxPrefix, nil)).Operations[0].Key; appended < key {
-		violation = fmt.Errorf("the appended key %s sorts before the imported %s", appended, key)
+	writeExport := func(lead time.Duration) string {
+		key := outboxPrefix + txn.NewPosition(uint64(state.GetEndedSlot(time.Duration(time.Now().UnixNano())+lead)), 1).String()
+		require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `{"key": %q, "value": ""}`, key), 0o600))
+		return key
 	}
-	knownbug.ExpectFailure(t, "restore_hides_appended_keys", violation)
+	key := writeExport(time.Hour)
+	output, err := runCommand(t, target.Cluster, "import", path)
+	require.Error(t, err, output)
+	require.Contains(t, output, key)
+
+	key = writeExport(3 * time.Second)
+	requireSuccess(t, target.Cluster, "import", path)
+	require.Greater(t, target.RequireCommit(target.ConnectClient(0), client.NewTxn().Append(outboxPrefix, nil)).Operations[0].Key, key)
+
+	key = writeExport(time.Hour)
+	requireSuccess(t, target.Cluster, "import", path, "--allow-future-keys")
+	target.RequireCommit(target.ConnectClient(0), client.NewTxn().IfExists(key))
 }

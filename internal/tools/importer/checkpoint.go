@@ -39,6 +39,11 @@ type Checkpoint struct {
 	// RestoreID names the restore that has written the prefix. A cluster can have several of one backup.
 	RestoreID string `json:"restore_id,omitempty"`
 	Position
+	// IsExact is set if no record after Position may be written. Only a load with Receipts maintains this field and the next two.
+	IsExact bool `json:"is_exact,omitempty"`
+	// ReceiptID is in the keys of the receipts, or 0 if there are none. ReceiptCounts bounds their indexes, by group.
+	ReceiptID     uint64 `json:"receipt_id,string,omitempty"`
+	ReceiptCounts []int  `json:"receipt_counts,omitempty"`
 	// FileChecksum covers the text of the file without this member, which is the last. Earlier releases wrote none.
 	FileChecksum string `json:"file_checksum,omitempty"`
 
@@ -50,7 +55,7 @@ type Checkpoint struct {
 func OpenCheckpoint(path, clusterID, sourceID string) (*Checkpoint, error) {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return &Checkpoint{Version: checkpointVersion, ClusterID: clusterID, SourceID: sourceID, path: path}, nil
+		return &Checkpoint{Version: checkpointVersion, ClusterID: clusterID, SourceID: sourceID, IsExact: true, path: path}, nil
 	} else if err != nil {
 		return nil, err
 	}
@@ -117,9 +122,13 @@ func (c *Checkpoint) skipRecords(ctx context.Context, source Source) error {
 		position.addRecord(record)
 	}
 	if position != c.Position {
-		return fmt.Errorf("the first %d records differ from those already written; delete %s to start from the first record", c.RecordCount, c.path)
+		return c.newMismatchError(c.RecordCount)
 	}
 	return nil
+}
+
+func (c *Checkpoint) newMismatchError(recordCount int64) error {
+	return fmt.Errorf("the first %d records differ from those already written; delete %s to start from the first record", recordCount, c.path)
 }
 
 // writeFile makes the checkpoint durable, unless it has no path.

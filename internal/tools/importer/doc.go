@@ -12,4 +12,6 @@
 // load first changes a hidden row in each group that it writes, and its transactions require that row's version. Loads may run at the same
 // time; when one starts, the others repeat their transactions in flight. import locks its checkpoint, so a second one with the same file
 // fails.
+//
+// Each transaction of an import also sets a hidden receipt, so that a resumed import writes no record twice; see Receipts.
 package importer

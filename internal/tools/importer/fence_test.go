@@ -71,15 +71,16 @@ func TestBatchOfAnEndedImportCannotApplyAfterALaterImport(t *testing.T) {
 
 // modelStore applies each request ID at most once, and checks the conditions on versions.
 type modelStore struct {
-	mutex       sync.Mutex
-	rows        map[string]client.Row
-	results     map[client.RequestID]*client.Result
-	lastVersion uint64
-	lastID      uint64
+	mutex         sync.Mutex
+	rows          map[string]client.Row
+	results       map[client.RequestID]*client.Result
+	lastVersion   uint64
+	lastID        uint64
+	writtenValues map[string][]string // By key, oldest first.
 }
 
 func newModelStore() *modelStore {
-	return &modelStore{rows: map[string]client.Row{}, results: map[client.RequestID]*client.Result{}}
+	return &modelStore{rows: map[string]client.Row{}, results: map[client.RequestID]*client.Result{}, writtenValues: map[string][]string{}}
 }
 
 // assignID returns a copy of transaction that has an ID.
@@ -107,8 +108,16 @@ func (s *modelStore) Commit(_ context.Context, transaction *client.Txn) (*client
 		}
 	}
 	for index := 0; index < len(transaction.Operations) && result.IsCommitted(); index++ {
-		s.lastVersion++
-		s.rows[transaction.Operations[index].Key] = client.Row{Value: transaction.Operations[index].Value, Version: s.lastVersion}
+		switch operation := transaction.Operations[index]; operation.Kind {
+		case client.OperationGet:
+			result.Operations = append(result.Operations, client.OperationResult{Value: s.rows[operation.Key].Value})
+		case client.OperationDelete:
+			delete(s.rows, operation.Key)
+		default:
+			s.lastVersion++
+			s.rows[operation.Key] = client.Row{Value: operation.Value, Version: s.lastVersion}
+			s.writtenValues[operation.Key] = append(s.writtenValues[operation.Key], string(operation.Value))
+		}
 	}
 	result.Versions, s.results[transaction.ID] = []client.KeyVersion{{Key: firstKey, After: s.rows[firstKey].Version}}, result
 	return result, nil

@@ -1,9 +1,11 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +17,8 @@ import (
 
 // maxInterruptionDelay is how long an attempt outlasts the end of its context, because its result may advance the checkpoint.
 const maxInterruptionDelay = 2 * time.Second
+
+var errGroupRemoved = errors.New("the group has been removed")
 
 // FencedSession is the Committer of import and restore. Like a Session it retries, as fast as the cluster takes
 // the batches. No batch applies after a later FencedSession, on any host, has written to its group; see fence.
@@ -42,22 +46,33 @@ func NewFencedSession(committer Committer, layout topology.Layout) *FencedSessio
 // Commit applies the puts of batch, which are all of one group, in order. It divides them among several transactions
 // if they exceed the window, and returns the last result.
 func (s *FencedSession) Commit(ctx context.Context, batch *client.Txn) (*client.Result, error) {
-	remaining, f := batch.Operations, &s.fences[s.layout.GetKeyGroup(batch.Operations[0].Key)]
+	return s.commitBatch(ctx, batch.Operations, nil)
+}
+
+// commitBatch is Commit. Unless newReceipt is nil, each transaction ends with its result for the count of operations that have then applied.
+// The result is nil if only the receipt has shown that the last transaction has committed.
+func (s *FencedSession) commitBatch(ctx context.Context, operations []client.Operation, newReceipt func(count int) client.Operation) (*client.Result, error) {
+	remaining, f := operations, &s.fences[s.layout.GetKeyGroup(operations[0].Key)]
 	request := s.window.addRequest(countBytes(remaining))
 	defer s.window.removeRequest(request)
 	// transaction is nil unless one of its attempts may still apply. Until then it keeps its ID and its contents.
 	var transaction *client.Txn
+	var count int // Of the first of remaining, which transaction holds.
 	for startedAt := time.Now(); ; {
 		if transaction == nil {
 			if f.isRemoved.Load() {
-				f = &s.fences[0] // Group 0 is never removed, and a later session has FencesAllGroups.
+				f, newReceipt = &s.fences[0], nil // Group 0 is never removed, and a later session has FencesAllGroups.
 			}
 			s.window.resizeRequest(request, countBytes(remaining))
 		}
 		sentAt := s.window.acquireSlot(request)
 		result, err := (*client.Result)(nil), context.Cause(ctx)
 		if err == nil && transaction == nil {
-			transaction, err = s.buildTransaction(ctx, f, request, remaining)
+			if transaction, err = s.buildTransaction(ctx, f, request, remaining); err == nil {
+				if count = len(transaction.Operations); newReceipt != nil {
+					transaction.Operations = append(slices.Clip(transaction.Operations), newReceipt(len(operations)-len(remaining)+count))
+				}
+			}
 			sentAt = time.Now()
 		}
 		if err == nil {
@@ -67,7 +82,7 @@ func (s *FencedSession) Commit(ctx context.Context, batch *client.Txn) (*client.
 		failure, isClientError := errors.AsType[*client.Error](err)
 		switch {
 		case err == nil && result.IsCommitted():
-			if remaining = remaining[len(transaction.Operations):]; len(remaining) == 0 {
+			if remaining = remaining[count:]; len(remaining) == 0 {
 				return result, nil
 			}
 			transaction = nil
@@ -85,13 +100,56 @@ func (s *FencedSession) Commit(ctx context.Context, batch *client.Txn) (*client.
 				transaction.ID = failure.RequestID
 			}
 			// An attempt with an expired ID has no effect in any later slot.
-			if transaction == nil || transaction.ID == (client.RequestID{}) || failure.Code == client.CodeExpired ||
-				time.Since(sentAt) > maxAttemptLatency && s.revokeOversized(ctx, f, transaction) {
+			if transaction == nil || transaction.ID == (client.RequestID{}) {
+				transaction = nil
+			} else if failure.Code == client.CodeExpired || time.Since(sentAt) > maxAttemptLatency && s.revokeOversized(ctx, f, transaction, count) {
+				if hasApplied, err := s.hasReceipts(ctx, f, transaction.Operations[count:]); err != nil {
+					return nil, err
+				} else if hasApplied {
+					if remaining = remaining[count:]; len(remaining) == 0 {
+						return nil, nil
+					}
+				}
 				transaction = nil
 			}
 			waitToRetry(ctx, failure)
 		}
 	}
+}
+
+// hasReceipts reports whether the receipts of a transaction, which has at most one, show that it has applied.
+func (s *FencedSession) hasReceipts(ctx context.Context, f *fence, receipts []client.Operation) (bool, error) {
+	if len(receipts) == 0 {
+		return false, nil
+	}
+	values, err := s.readSystemRows(ctx, f, receipts[0].Key)
+	if errors.Is(err, errGroupRemoved) {
+		return false, nil
+	}
+	return err == nil && bytes.Equal(values[0], receipts[0].Value), err
+}
+
+// readSystemRows returns the values of keys, which are of the group of f. No batch of an earlier session that tests f changes them afterwards.
+func (s *FencedSession) readSystemRows(ctx context.Context, f *fence, keys ...string) (values [][]byte, _ error) {
+	read := client.NewTxn()
+	for _, key := range keys {
+		read.Get(key)
+	}
+	result, err := NewSession(CommitterFunc(func(context.Context, *client.Txn) (*client.Result, error) {
+		if _, err := f.advanceVersion(ctx, s.committer, 0); err != nil {
+			return nil, err
+		}
+		return s.committer.Commit(ctx, read)
+	})).Commit(ctx, client.NewTxn()) // The session only retries, and so gives the read no earlier ID.
+	if f.detectRemoval(err) {
+		return nil, errGroupRemoved
+	} else if err != nil {
+		return nil, err
+	}
+	for _, output := range result.Operations {
+		values = append(values, output.Value)
+	}
+	return values, nil
 }
 
 func (s *FencedSession) runAttempt(ctx context.Context, transaction *client.Txn) (*client.Result, error) {
@@ -140,9 +198,9 @@ func (s *FencedSession) countFittingOperations(operations []client.Operation) (c
 	return count, byteCount
 }
 
-// revokeOversized reports whether transaction exceeds the window, and can no longer apply. On a slow link, every retry of it would time out.
-func (s *FencedSession) revokeOversized(ctx context.Context, f *fence, transaction *client.Txn) bool {
-	if count, _ := s.countFittingOperations(transaction.Operations); count == len(transaction.Operations) {
+// revokeOversized reports whether the first count operations of transaction exceed the window, and it can no longer apply. On a slow link, every retry of it would time out.
+func (s *FencedSession) revokeOversized(ctx context.Context, f *fence, transaction *client.Txn, count int) bool {
+	if fittingCount, _ := s.countFittingOperations(transaction.Operations[:count]); fittingCount == count {
 		return false
 	}
 	_, err := f.advanceVersion(ctx, s.committer, transaction.Conditions[0].Version)

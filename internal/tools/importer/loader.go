@@ -25,7 +25,7 @@ const (
 	maxInFlightCount = 2048
 	// flushInterval bounds the wait of a partly filled batch, which delays the checkpoint.
 	flushInterval = 500 * time.Millisecond
-	// No batch is sent over maxCheckpointLag after one that is in flight, since a resumed load writes both again.
+	// No batch is sent over maxCheckpointLag after one that is in flight, which bounds the receipts, or else the records that a resumed load writes again.
 	maxCheckpointLag   = 2 * time.Second
 	checkpointInterval = time.Second
 )
@@ -48,7 +48,9 @@ type Source interface {
 type Options struct {
 	// Committer retries by itself, like a Session or a FencedSession.
 	Committer Committer
-	Layout    topology.Layout
+	// Receipts, if not nil, are those of the checkpoint and of Committer. Without them, a resumed load may write its last records again.
+	Receipts *Receipts
+	Layout   topology.Layout
 	// Concurrency bounds the transactions in flight per replica group.
 	Concurrency int
 	// BytesPerSecond, if not 0, limits the keys and values for each replica group.
@@ -63,7 +65,8 @@ type batch struct {
 	group       int
 	byteCount   int
 	sentAt      time.Time
-	start       Position // Before its first record.
+	start       Position   // Before its first record.
+	positions   []Position // After each record, if the load has receipts.
 	err         error
 }
 
@@ -137,14 +140,29 @@ func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Op
 	for len(l.inFlight) > 0 {
 		l.waitForBatch()
 	}
-	if sourceErr == io.EOF || l.isSourceInterrupted {
+	if sourceErr == io.EOF && l.err == nil && l.Receipts != nil && l.Receipts.maxNumber > l.position.RecordCount {
+		sourceErr = checkpoint.newMismatchError(l.Receipts.maxNumber)
+	} else if sourceErr == io.EOF || l.isSourceInterrupted {
 		sourceErr = nil
 	}
-	l.saveCheckpoint()
+	if l.saveCheckpoint(); l.Receipts != nil {
+		l.err = cmp.Or(l.err, l.Receipts.finishLoad(ctx))
+	}
 	return checkpoint.RecordCount, errors.Join(sourceErr, l.err)
 }
 
 func (l *loader) addRecord(ctx context.Context, record Record) {
+	next, maxRecordCount := l.position, txn.MaxOperationCount
+	if next.addRecord(record); l.Receipts != nil {
+		isWritten, err := l.Receipts.isWritten(next)
+		if l.err = cmp.Or(l.err, err); err != nil {
+			return
+		} else if isWritten {
+			l.position = next
+			return
+		}
+		maxRecordCount-- // The receipt is an operation too.
+	}
 	group := l.Layout.GetKeyGroup(record.Key)
 	for l.err == nil && l.writers[record.Key] != nil && l.writers[record.Key] != l.open[group] {
 		l.waitForBatch()
@@ -157,8 +175,10 @@ func (l *loader) addRecord(ctx context.Context, record Record) {
 	b.transaction.Put(record.Key, record.Value)
 	b.byteCount += len(record.Key) + len(record.Value)
 	l.writers[record.Key] = b
-	l.position.addRecord(record)
-	if len(b.transaction.Operations) == txn.MaxOperationCount || b.byteCount >= maxBatchBytes {
+	if l.position = next; l.Receipts != nil {
+		b.positions = append(b.positions, next)
+	}
+	if len(b.transaction.Operations) == maxRecordCount || b.byteCount >= maxBatchBytes {
 		l.sendBatch(ctx, group)
 	}
 }
@@ -205,6 +225,10 @@ func (l *loader) sendBatch(ctx context.Context, group int) {
 	if l.err == nil && l.limiters[group].WaitN(ctx, b.byteCount) != nil {
 		l.err = cmp.Or(context.Cause(ctx), context.DeadlineExceeded)
 	}
+	var receiptKey string
+	if l.err == nil && l.Receipts != nil {
+		receiptKey, l.err = l.Receipts.reserveRow(group, b.positions[len(b.positions)-1].RecordCount)
+	}
 	if l.err != nil {
 		return
 	}
@@ -212,7 +236,13 @@ func (l *loader) sendBatch(ctx context.Context, group int) {
 	l.inFlightCounts[group]++
 	l.inFlightBytes += b.byteCount
 	go func() {
-		_, b.err = l.Committer.Commit(ctx, &b.transaction)
+		if receiptKey == "" {
+			_, b.err = l.Committer.Commit(ctx, &b.transaction)
+		} else {
+			_, b.err = l.Receipts.session.commitBatch(ctx, b.transaction.Operations, func(count int) client.Operation {
+				return client.Operation{Kind: client.OperationPut, Key: receiptKey, Value: encodeReceipt(b.positions[:count])}
+			})
+		}
 		l.finished <- b
 	}()
 }

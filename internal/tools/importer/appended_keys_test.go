@@ -1,0 +1,39 @@
+package importer
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+func TestDetectorTellsFutureAppendedKeysFromHashes(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	var detector FutureKeyDetector
+	currentSlot := uint64(57 * year / txn.SlotWidth)
+	isAhead := func(key string) bool {
+		_, ok := detector.FindPosition(key, currentSlot)
+		return ok
+	}
+	newKey := func(prefix string, lead time.Duration) string {
+		return prefix + txn.NewPosition(uint64(int64(currentSlot)+int64(lead/txn.SlotWidth)), 1).String()
+	}
+	for index := range 100_000 {
+		hash := sha256.Sum256(fmt.Append(nil, index))
+		for _, byteCount := range []int{16, 20, 32} {
+			if key := fmt.Sprintf("{user}/%x", hash[:byteCount]); isAhead(key) {
+				require.Fail(t, "a hash counts as appended", key)
+			}
+		}
+	}
+	require.True(t, isAhead(newKey("{outbox}/", time.Second)))
+	require.True(t, isAhead(newKey("{outbox}/", 100*year)))
+	require.True(t, isAhead(newKey("{outbox}/17", year)))
+	require.True(t, isAhead(newKey("{outbox}/2027", 5*time.Minute)), "it has as many digits as 100,000 hashes")
+	require.False(t, isAhead(newKey("{outbox}/", -time.Second)))
+	require.False(t, isAhead(newKey("outbox/", time.Hour)), "an append needs a hash tag")
+}
