@@ -11,7 +11,8 @@
 
 An export has no slot to bound the search, and 1.2% of all hashes read as a future position. `import` therefore counts the keys that end with as many hexadecimal digits and are no position, and takes a key for appended only
 if a hash among that many would be so near with a probability under 1 in 10,000. The first key with exactly 28 digits always counts. By that bound, about 1 in 700 imports of a million hashes is refused wrongly.
-An appended key passes unnoticed only if it is far ahead and its prefix ends with a hexadecimal digit, or the input has hashes of 28 digits. No rule on the text can tell it from a hash.
+
+**What remains (open).** An appended key passes unnoticed only if it is far ahead and its prefix ends with a hexadecimal digit, or the input has hashes of 28 digits. No rule on the text can tell it from a hash.
 
 | Option | Why not |
 | --- | --- |
@@ -22,4 +23,4 @@ An appended key passes unnoticed only if it is far ahead and its prefix ends wit
 
 **Cost.** One more pass over a backup that is ahead. A key that only looks appended also counts.
 
-**Tests.** `backup/appended_keys_test.go` and `importer.TestDetectorTellsFutureAppendedKeysFromHashes`.
+**Tests.** `backup/appended_keys_test.go` and `importer.TestDetectorTellsFutureAppendedKeysFromHashes`. The test after that is expected to fail.

@@ -11,7 +11,9 @@ and the checkpoint holds the count of rows before any is written. A resumed impo
 
 A running import had the same mistake: it sent a batch again after revoking it or after the expiry of its ID, although it might have applied. It now reads the receipt first.
 
-Receipts are missing before version 6, and go with a removed group. A resumption is then refused without `--allow-rewrite`, unless the earlier run wrote nothing after its checkpoint. A running import still repeats a batch of unknown outcome in those two cases.
+Receipts are missing before version 6, and go with a removed group. A resumption is then refused without `--allow-rewrite`, unless the earlier run wrote nothing after its checkpoint.
+
+**What remains (open).** In those two cases a running import still repeats a batch that it has revoked or that has expired. Failing instead would end every import on a slow link, which needs the revocation.
 
 | Option, compared by argument | Why not |
 | --- | --- |
@@ -30,3 +32,4 @@ Receipts are missing before version 6, and go with a removed group. A resumption
 A key that the import has not reached is overwritten by design.
 
 **Tests.** `importer/resumption_test.go`. Its model of killed loads fails without the skipping, the overwriting of the fences, the rule for reusing a row, or the read after an expiry.
+`TestRunningLoadRepeatsNoAppliedBatchBeforeVersion6` is expected to fail.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -36,4 +37,14 @@ func TestDetectorTellsFutureAppendedKeysFromHashes(t *testing.T) {
 	require.True(t, isAhead(newKey("{outbox}/2027", 5*time.Minute)), "it has as many digits as 100,000 hashes")
 	require.False(t, isAhead(newKey("{outbox}/", -time.Second)))
 	require.False(t, isAhead(newKey("outbox/", time.Hour)), "an append needs a hash tag")
+}
+
+func TestDetectorFindsAKeyThatIsYearsAheadAfterAHexadecimalPrefix(t *testing.T) {
+	const slotsPerYear = uint64(365 * 24 * time.Hour / txn.SlotWidth)
+	var violation error
+	key := "{outbox}/17" + txn.NewPosition(62*slotsPerYear, 1).String()
+	if _, isAhead := new(FutureKeyDetector).FindPosition(key, 57*slotsPerYear); !isAhead {
+		violation = fmt.Errorf("the appended key %s counts as a hash", key)
+	}
+	knownbug.ExpectFailure(t, "restore_hides_appended_keys", violation)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/localcluster"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -175,4 +176,24 @@ func TestResumedLoadWithoutReceiptsRewritesNothingByDefault(t *testing.T) {
 			require.Equal(t, isSupported, openTestCheckpoint(t, load.path).ReceiptID != 0, name)
 		}
 	}
+}
+
+func TestRunningLoadRepeatsNoAppliedBatchBeforeVersion6(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, load := newModelStore(), newResumableLoad(t, testLayout)
+		load.options.IsSupported = false
+		require.NoError(t, load.loadRecords(t.Context(), CommitterFunc(func(ctx context.Context, transaction *client.Txn) (*client.Result, error) {
+			sent := store.assignID(transaction)
+			result, err := store.Commit(ctx, sent)
+			if len(store.writtenValues["key"]) == 1 {
+				return nil, &client.Error{Code: client.CodeExpired, OutcomeUnknown: true, Delivery: client.Delivery{RequestID: sent.ID}}
+			}
+			return result, err
+		}), Record{Key: "key"}))
+		var violation error
+		if count := len(store.writtenValues["key"]); count > 1 {
+			violation = fmt.Errorf("the record is written %d times", count)
+		}
+		knownbug.ExpectFailure(t, "resumed_import_overwrites_update", violation)
+	})
 }
