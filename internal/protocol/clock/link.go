@@ -72,9 +72,9 @@ func (l *link) getDriftError() time.Duration {
 	transit := l.receivedAt - l.last.Monotonic
 	rise, fall := transit-l.getMinTransit(), slices.Max(l.earlierTransits[:])-transit
 	if rise > fall {
-		return rise * 2 / 3
+		return rise * 3 / 4
 	}
-	return -fall * 2 / 3
+	return -fall * 3 / 4
 }
 
 // getOffset returns a clock reading of the peer's latest sample minus the local
