@@ -6,7 +6,7 @@
 
 **Cause.** Both limits predate the refusal.
 
-**Fix.** `status` uses the nodes' limit, and also reports one wrong clock that a majority needs. `ForestampClockOffsetLarge` fires after 2 minutes above 250 ms.
+**Fix.** `status` has a second finding with the nodes' limit, which also covers one wrong clock that a majority needs. `ForestampClockOffsetLarge` fires after 2 minutes above 250 ms.
 
 **Cost.** `status --wait` does not succeed until cluster time has slewed to within 250 ms. A node that refuses because [too many groups are down](crash_confirms_wrong_time.md) has no finding beyond theirs.
 

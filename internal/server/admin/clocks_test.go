@@ -24,11 +24,10 @@ func TestDiagnoseClusterReportsClusterTimeFarFromAMajority(t *testing.T) {
 	cluster.Members[2].Status.ClockOffsetMs = -3_600_000
 	DiagnoseCluster(cluster)
 	require.Equal(t, []string{
-		"cluster time 2030-01-01T12:00:00Z is over 250ms from a majority of the wall clocks of group 0, which refuses conditions on time; node c0 reads 2030-01-01T13:00:00Z",
+		"cluster time 2030-01-01T12:00:00Z is over 1m0s from a majority of the wall clocks of group 0; node c0 reads 2030-01-01T13:00:00Z",
 	}, cluster.Problems)
 
 	cluster.Members[0].Status.ClockSynchronized, cluster.Members[2].Status.ClockOffsetMs = false, 300
 	DiagnoseCluster(cluster)
-	require.Contains(t, cluster.Problems, "cluster time 2030-01-01T12:00:00Z is over 250ms from a wall clock that is needed for a majority of group 0, "+
-		"which refuses conditions on time; node c0 reads 2030-01-01T11:59:59.7Z")
+	require.Contains(t, cluster.Problems, "group 0 refuses conditions on time: 1 of its wall clocks are within 250ms of cluster time, and it needs 2; that of node c0 is 300ms away")
 }
