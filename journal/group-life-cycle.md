@@ -52,7 +52,7 @@ The removal waits until a majority of every group has *durably* resolved the las
 - **Wrong guesses about the simulator.** Its stores sync only on request in some profiles, so no removal ended there. And one slot "that every group has resolved" no longer exists once a group can be younger than it.
 
 Three planted bugs fail the seeds: a closed gate that excludes nothing and a removed group that is still asked, each within the first 20, and a last slot that is ignored, first at the 160th.
-CI searches only for the first two; `execution.TestRemovedGroupCountsAsExcludingOnlyAfterItsLastSlot` covers the third.
+CI searches only for the first two, and requires that `execution.TestRemovedGroupCountsAsExcludingOnlyAfterItsLastSlot` detects the third.
 
 ## The state slot
 

@@ -184,8 +184,8 @@ No document promises a duration, and a change must still complete, so no promise
 
 `outagetest.TestReplicaReportsASnapshotThatDoesNotFitUntilKeysAreDeleted` timed out once in about 20 runs on a loaded host, and 3 of 45 further starts took 30 s. Its filler is written beside the emulated limit while the node
 is down. If the node had stopped with 6 MiB of the items' records and 10 MiB of log, the directory held 4 MiB more than the disk, which no real disk can, and the start waited although it had its reserve.
-The tests with that filler now first wait until those records are deleted, as they already were in most runs. So does the case with a blocked store, which shares their set-up.
-A model-run review found the same assertions, on that narrower set-up.
+A wait for the deletion of those records avoided that, but omitted a legitimate state. The filler now takes at most the free space, as another program would.
+The tests also passed with a filler of all free space, and the test of erasure with one of 21 MiB instead of 28, which leaves a shortage of 4 MiB.
 
 ## A subset for 2 cores
 
@@ -218,3 +218,27 @@ In one run of most packages with servers on 2 loaded cores, only one commit was 
 | Two planted bugs of strict reads also disabled the wait for the slot of the arrival. | They do not. The script also runs with a coordinator whose clock trails before its region is isolated. Slowing it only afterwards detected one of the two. |
 | The availability seeds require no commit of a quorum whose best store trails a majority by 1 s. | That is possible only after a member has lost writes, so a seed now fails otherwise. |
 | Only the seeds with moves or lasting faults activated version 6. | Two thirds of the other seeds do, and some with an administrator activate it under faults. The fixed seeds passed, as did 217 new ones at version 6 and 178 of the latter kind. Each planted bug was still found. |
+
+## Earlier debts
+
+| debt | result |
+| --- | --- |
+| The archive tests ignored ranges of one instant. | They count every range, since `archive status` no longer lists a base that is ahead of the changes as one. |
+| `TestIndexFilesOfADiscardedFullStoreDoNotMatchItsSuccessor` once failed with `ENOSPC`, for no recorded cause. | The write of a spare log segment was between two attempts when the test freed the disk and closed the store. `Close` has since made one more attempt; without it, 27 of 360 runs on starved cores fail that way. |
+| That test failed 1 of 360 such runs in another way. | The same write still counted as blocked, so the space monitor deleted a new checkpoint, as it should. The test repeats that checkpoint of its set-up, and passed 1,500 runs. |
+| `TestDeletingTheNewestKeysEndsLowSpace` had lost its files of 16 KiB. | It runs both sizes. [The endless collection](bugs/full_disk_collects_without_end.md) is fixed, and the small files passed 20 of 20 runs. |
+| `TestDiskUseFollowsLiveData` omitted `RESERVE`. | It checks that file against its own limit. The 64 MiB for all other files are as before the reserve existed. |
+| Two Python tests raise the client's thresholds of delay. | They still do, because a delayed thread exceeds those. `test_delay_thresholds.py` checks the defaults, and the node that they select, with given times. |
+| The audit suspends its faults so that a change of the groups ends. | `simulation.TestGroupIsReplacedWhileFaultsContinue` has a fault at all times, and the audit's former limit of 110 s. Eleven seeds took 10 to 30 s. Its store is nearly empty. |
+| `mission_faults.toml` went from a restart per group every 10 s to one every 20. | No weakening. Its first version, 3a6479c, had a period of 10 s with the regions two groups apart, which is 20 s. |
+| The [simulated leases](simulated-snapshot-leases.md) never expire. | A server's expires ten minutes after the receiver's last progress, or after a quarter of a shorter erasure bound. No seed lasts ten minutes. The simulator still runs neither the transport nor the real store. |
+| Three planted bugs escaped the seeds of CI or the audit. | CI plants each, and requires that a script or a unit test detects it. |
+
+**Not changed.** The tests that permit no failed call still fail if the whole host stalls for over 2 s; excusing that would weaken them. Waits for a metric or a file still accept a late state, for which no time is promised.
+The script `collection_inflates_store` waits 110 s in its set-up, and not in its check.
+
+## Tests of the memory guard
+
+They had never been seen to fail. Each of 53 mechanisms and conditions of the guard, the gate, the loan, the pools and the send queues was disabled in turn, and the unit tests of its package missed 26.
+Those included the whole loan from the row cache, both real measurements, the end of a suspension, and the shares of an HTTP/2 connection. New tests detect all 26, and also a gate that is missing from either address of a server.
+No test checks that a server passes `IsHeapShort` to its API, or the size of the send queues to its transport.

@@ -23,3 +23,14 @@ func TestTopologySeedsDetectPlantedBugs(t *testing.T) {
 		})
 	}
 }
+
+// The seeds reach this interleaving first at the 160th.
+func TestUnitTestDetectsAnIgnoredLastSlotOfARemovedGroup(t *testing.T) {
+	if testing.Short() {
+		t.Skip("recompiles the package")
+	}
+	mutation.RequireDetection(t, mutation.Mutation{
+		Edits:   mutation.NewProtocolEdits("execution/layout.go", "state.Slot(c.View.ClusterState.Groups[group].LastSlot)", "state.Slot(0)"),
+		Package: "./internal/protocol/execution", Run: "^TestRemovedGroupCountsAsExcludingOnlyAfterItsLastSlot$", ExpectedFailure: "should have 1 item",
+	})
+}
