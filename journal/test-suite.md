@@ -239,6 +239,6 @@ The script `collection_inflates_store` waits 110 s in its set-up, and not in its
 
 ## Tests of the memory guard
 
-They had never been seen to fail. Each of 53 mechanisms and conditions of the guard, the gate, the loan, the pools and the send queues was disabled in turn, and the unit tests of its package missed 26.
+They had never been seen to fail. Each of 53 mechanisms and conditions of the guard, the gate, the loan, the pools and the send queues was disabled in turn, and the unit tests that came with them missed 26.
 Those included the whole loan from the row cache, both real measurements, the end of a suspension, and the shares of an HTTP/2 connection. New tests detect all 26, and also a gate that is missing from either address of a server.
 No test checks that a server passes `IsHeapShort` to its API, or the size of the send queues to its transport.

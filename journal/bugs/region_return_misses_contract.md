@@ -10,5 +10,5 @@
 | 6 | yes | 1.56 | 1.97 |
 | 22 | yes | 1.99 | 3.00, while the nodes became active |
 
-**Why no test is marked.** Only the last run missed the contract, in a rare trade among 36,000, and it took 100 s of CPU time. So few late trades would come and go with any change of the protocol,
+**Why no test is marked.** Only the last run missed the contract, with under 1% of the trades of half a second, and it took 100 s of CPU time. So few late trades would come and go with any change of the protocol,
 and without a cause no script can force them. `simulation.TestReturnOfARegionKeepsLatency` covers three groups without stalls, and passes.
