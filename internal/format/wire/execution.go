@@ -53,6 +53,11 @@ type Reports struct {
 	Data  []byte
 	// ShareCount, with RouteDerived, is the ratio of all tasks that the evaluator has recently received to those of the receiver's group.
 	ShareCount int
+	// LostSlot, with RouteDerived and from Version6, is the oldest slot of a task of the receiver's group that the evaluator
+	// has dropped without deriving it since its previous message, or 0.
+	LostSlot state.Slot
+	// IsFull, likewise, is set if the evaluator has recently dropped tasks for lack of memory.
+	IsFull bool
 }
 
 func (*Reports) getKind() messageKind { return kindReports }
@@ -61,7 +66,10 @@ func (m *Reports) code(c *coder) {
 	codec.Uvarint(&c.Coder, &m.Route)
 	codec.Bytes(&c.Coder, &m.Data)
 	if m.Route == RouteDerived {
-		codec.Uvarint(&c.Coder, &m.ShareCount)
+		if codec.Uvarint(&c.Coder, &m.ShareCount); c.version >= Version6 {
+			codec.Uvarint(&c.Coder, &m.LostSlot)
+			codec.Bool(&c.Coder, &m.IsFull)
+		}
 	}
 }
 

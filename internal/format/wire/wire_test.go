@@ -116,6 +116,19 @@ func TestEveryMessageRoundTrips(t *testing.T) {
 	require.Equal(t, &wire.Frame{SendTime: protocoltest.StartTime, Messages: listMessages()}, frame)
 }
 
+func TestOnlyDerivedReportsOfVersion6DescribeALoss(t *testing.T) {
+	previous := wire.Reports{Route: wire.RouteDerived, Data: []byte{1}, ShareCount: 3}
+	sent := previous
+	sent.LostSlot, sent.IsFull = 5, true
+	for version, expected := range map[int]*wire.Reports{wire.Version6 - 1: &previous, wire.Version6: &sent} {
+		encoder := wire.Encoder{Version: version}
+		encoder.Append(&sent)
+		frame, err := wire.DecodeFrame(encoder.Finish(0))
+		require.NoError(t, err)
+		require.Equal(t, []wire.Message{expected}, frame.Messages, "version=%d", version)
+	}
+}
+
 func TestTruncatedMessageIsAnError(t *testing.T) {
 	for _, message := range listMessages() {
 		data := encodeFrame(0, message)

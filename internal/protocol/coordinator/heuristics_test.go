@@ -53,6 +53,22 @@ func TestRestampsOfALateBurstHaveABudget(t *testing.T) {
 	require.InDelta(t, burstCount/2, h.context.Counters[protocol.AttemptsRestamped], burstCount/4)
 }
 
+func TestOnlyTheFirstDropOfABurstIsStampedAgainWithoutTheBudget(t *testing.T) {
+	h := newHarness(t)
+	h.stampBurst()
+	dropAttempts := func() (restampCount int) {
+		dropped := h.attempts
+		h.attempts = nil
+		for _, a := range dropped {
+			h.handleInput(layout.GetNode(0, otherGroup), &wire.LateNotice{Ref: a.batch.Ref, IsDropped: true})
+		}
+		h.runFor(10 * time.Millisecond)
+		return len(h.attempts)
+	}
+	require.Equal(t, burstCount, dropAttempts())
+	require.InDelta(t, burstCount/2, dropAttempts(), burstCount/4)
+}
+
 func TestPullsOfAnOverdueBurstHaveABudget(t *testing.T) {
 	h := newHarness(t)
 	h.stampBurst()

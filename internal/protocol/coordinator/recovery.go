@@ -61,11 +61,12 @@ func (c *Coordinator) handleLateNotice(from topology.NodeID, notice *wire.LateNo
 			if pending == nil {
 				continue
 			}
-			// After a repeated drop, the lateness that no stall explains is missing from the headroom.
+			// After a repeated drop, the lateness that no stall explains is missing from the headroom. A relay drops only
+			// its own route, so the next attempt may be a duplicate. Only the first needs no budget, which the backlog of a stall would exceed.
 			if pending.countRegularAttempts() > 1 {
 				pending.lead = min(max(pending.lead, b.headroom-context.View.Headroom+notice.Lateness-(context.Now-b.stampedAt)), maxLead)
-			}
-			if pending.mayFollow(b) { // The dropped attempt cannot succeed, so this is no duplicate and needs no budget.
+				c.restampCall(pending, b)
+			} else if pending.mayFollow(b) {
 				c.enqueueCall(pending)
 			}
 		}

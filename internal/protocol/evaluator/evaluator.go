@@ -8,9 +8,12 @@
 package evaluator
 
 import (
+	"time"
+
 	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -25,11 +28,13 @@ type Evaluator struct {
 	readySlots   []*slot // Those with ready tasks, descending.
 	discardTimer protocol.Timer
 	size         int
+	fullUntil    time.Duration  // See fullHold.
 	executed     []executedSlot // Of the region's replicas, by group.
 	demand       demand
 
-	derived       [][]byte // The Data of the next wire.Reports, by group.
-	derivedGroups []int    // Those whose element of derived has become non-empty in this step.
+	derived       [][]byte     // The Data of the next wire.Reports, by group.
+	derivedGroups []int        // Those whose element of derived has become non-empty in this step.
+	lostSlots     []state.Slot // The LostSlot of the next wire.Reports, by group.
 	memory        arena.Arena[byte]
 
 	// Scratch.
@@ -53,6 +58,7 @@ func New(context *protocol.Context) *Evaluator {
 // HandleLayout extends the state by group to the context's layout.
 func (v *Evaluator) HandleLayout() {
 	v.derived = topology.ExtendSlice(v.derived, v.context.Layout.GroupCount, nil)
+	v.lostSlots = topology.ExtendSlice(v.lostSlots, v.context.Layout.GroupCount, 0)
 	v.executed = topology.ExtendSlice(v.executed, v.context.Layout.GroupCount, executedSlot{})
 	v.demand.taskCounts = topology.ExtendSlice(v.demand.taskCounts, v.context.Layout.GroupCount, 0)
 }
@@ -119,6 +125,7 @@ func (v *Evaluator) broadcastReport(report wire.Report) {
 func (v *Evaluator) sendReports(group int) {
 	if len(v.derived[group]) > 0 {
 		reports := &wire.Reports{Route: wire.RouteDerived, Data: v.memory.Take(&v.derived[group]), ShareCount: v.demand.getShareCount(group)}
+		reports.LostSlot, v.lostSlots[group], reports.IsFull = v.lostSlots[group], 0, v.context.Now < v.fullUntil
 		v.context.Send(v.context.GetLocalReplica(group), protocol.RoutePaced, reports)
 	}
 }

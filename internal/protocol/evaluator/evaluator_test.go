@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/cluster"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/evaluator"
@@ -33,11 +34,14 @@ type harness struct {
 	// executed holds the slot that each replica announces in every step of runFor.
 	executed map[topology.NodeID]state.Slot
 	derived  map[wire.Ref]txn.Report
+	// lostSlots holds each LostSlot that is set, by receiver.
+	lostSlots map[topology.NodeID][]state.Slot
+	isFull    bool // Of the last wire.Reports.
 }
 
 func newHarness(t *testing.T) *harness {
 	context := protocoltest.NewContext(layout, layout.GetNode(0, 2))
-	return &harness{Evaluator: evaluator.New(context), t: t, context: context, derived: map[wire.Ref]txn.Report{}}
+	return &harness{Evaluator: evaluator.New(context), t: t, context: context, derived: map[wire.Ref]txn.Report{}, lostSlots: map[topology.NodeID][]state.Slot{}}
 }
 
 func newRef(slot state.Slot) wire.Ref {
@@ -77,8 +81,14 @@ func (h *harness) flushOutput() (wakeAt time.Duration) {
 	h.Flush()
 	output, wakeAt := protocoltest.TakeOutput(h.t, h.context)
 	for _, reports := range protocoltest.ListBodies[*wire.Reports](output) {
+		h.isFull = reports.IsFull
 		for _, report := range protocoltest.ListEntries(reports.Data, (*wire.Reader).ReadReport) {
 			h.derived[report.Ref] = report.Data
+		}
+	}
+	for _, envelope := range output {
+		if reports, ok := envelope.Body.(*wire.Reports); ok && reports.LostSlot != 0 {
+			h.lostSlots[envelope.Peer] = append(h.lostSlots[envelope.Peer], reports.LostSlot-startSlot)
 		}
 	}
 	return wakeAt
@@ -213,5 +223,64 @@ func TestDuplicateReplacesATaskWhosePredecessorWasForgotten(t *testing.T) {
 	h.shareAttempt(predecessor, wire.KeySource{})
 	require.NotContains(t, h.derived, newRef(waiting))
 	h.shareAttempt(waiting, wire.KeySource{Writer: newRef(predecessor)})
+	require.Contains(t, h.derived, newRef(waiting))
+}
+
+// shareHomeAttempt passes a dependency of homeGroup without predecessors, whose report the evaluator sends to sharingReplica.
+func (h *harness) shareHomeAttempt(slot state.Slot) {
+	dependency := wire.Dependency{Ref: newRef(slot), Program: newPlan(slot, 1).AppendProgram(nil, 0), WriteVersion: uint64(slot), Keys: make([]wire.KeySource, 2)}
+	h.HandleInput(&protocol.Envelope{Peer: homeReplica, Body: &wire.Dependencies{Data: wire.AppendDependency(nil, &dependency)}})
+	h.flushOutput()
+	require.Contains(h.t, h.derived, dependency.Ref)
+}
+
+func TestGroupLearnsOnceOfItsOldestDroppedTask(t *testing.T) {
+	const predecessor, first = 100, 200
+	for name, dropTasks := range map[string]func(h *harness) (oldest state.Slot){
+		"forgotten predecessor": func(h *harness) state.Slot {
+			h.shareAttempt(first, wire.KeySource{Writer: newRef(predecessor)})
+			h.shareAttempt(first+1, wire.KeySource{Writer: newRef(predecessor)})
+			h.executed = map[topology.NodeID]state.Slot{sharingReplica: 150}
+			h.runFor(100 * time.Millisecond)
+			return first
+		},
+		"full memory": func(h *harness) (oldest state.Slot) {
+			h.context.QueueBytes = 1 << 20
+			for slot := state.Slot(first); slot < first+400; slot++ {
+				h.shareAttempt(slot, wire.KeySource{Writer: newRef(predecessor)})
+			}
+			h.context.QueueBytes *= 16
+			h.shareAttempt(predecessor, wire.KeySource{})
+			for oldest = first; h.derived[newRef(oldest)] != nil; {
+				oldest++
+			}
+			return oldest
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.context.View.ClusterState = &cluster.State{ActiveVersion: wire.Version6}
+			oldest := dropTasks(h)
+			h.shareHomeAttempt(1000)
+			h.shareHomeAttempt(1001)
+			require.Equal(t, map[topology.NodeID][]state.Slot{sharingReplica: {oldest}}, h.lostSlots)
+			require.Equal(t, name == "full memory", h.isFull)
+			h.runFor(time.Second)
+			h.shareHomeAttempt(1002)
+			require.False(t, h.isFull)
+		})
+	}
+}
+
+func TestFullEvaluatorForgetsWaitingTasksOfExecutedSlotsBeforeNewOnes(t *testing.T) {
+	const lost, executed, predecessor, waiting = 100, 115, 200, 201
+	h := newHarness(t)
+	for slot := state.Slot(lost + 1); slot <= executed; slot++ {
+		h.shareAttempt(slot, wire.KeySource{Writer: newRef(lost)}, wire.KeySource{State: txn.KeyState{Value: make([]byte, 20_000), Version: 1}})
+	}
+	h.shareAttempt(waiting, wire.KeySource{Writer: newRef(predecessor)})
+	h.context.QueueBytes, h.executed = 1<<20, map[topology.NodeID]state.Slot{sharingReplica: executed}
+	h.runFor(50 * time.Millisecond)
+	h.shareAttempt(predecessor, wire.KeySource{})
 	require.Contains(t, h.derived, newRef(waiting))
 }

@@ -28,7 +28,11 @@ type dependencyMessage struct {
 func (v *Evaluator) readDependencies() {
 	in, length := &v.input, 0
 	for i := range in.dependencyMessages {
-		for m := &in.dependencyMessages[i]; !v.isOverLimit() && m.reader.ReadDependency(&in.dependencies[length]); {
+		for m := &in.dependencyMessages[i]; m.reader.ReadDependency(&in.dependencies[length]); {
+			if v.isOverLimit() {
+				v.recordLostSlot(int(m.group), in.dependencies[length].Slot)
+				break
+			}
 			v.demand.countTask(int(m.group))
 			v.prefetchSlot(in.dependencies[length].Slot)
 			if in.groups[length], length = m.group, length+1; length == batchLength {

@@ -95,7 +95,7 @@ func (v *Evaluator) runTask(s *slot, index int32) {
 		return
 	}
 	if s.findPart(s.findAttempt(t.id), t.group).isDerived || v.isOverLimit() {
-		t.stage = stageDropped
+		v.dropTask(s, t)
 		return
 	}
 	if !v.collectState(s, index) {

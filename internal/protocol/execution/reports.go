@@ -100,7 +100,8 @@ func (e *Executor) handleReports(from topology.NodeID, reports *wire.Reports) {
 		route = wire.RoutePulled // It is from a former evaluator, so the current one lacks it.
 	}
 	if route == wire.RouteDerived {
-		e.sharing.shareCount, e.sharing.shareCountUntil = reports.ShareCount, e.context.Now+windowTimeout
+		e.sharing.shareCount, e.sharing.isEvaluatorFull, e.sharing.shareCountUntil = reports.ShareCount, reports.IsFull, e.context.Now+windowTimeout
+		e.sharing.recordLostSlot(reports.LostSlot)
 	}
 	data := reports.Data
 	if e.accounts.earlySize > e.context.GetQueueBytes(protocol.EarlyReportShare)/8 { // They will wait, and would keep their whole frame alive.

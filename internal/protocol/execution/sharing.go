@@ -14,7 +14,8 @@ const (
 	// If the oldest shared task stays blocked for reshareInterval, a message may be lost, so
 	// everything is shared again, unless derived reports still resolve tasks of the oldest
 	// frontSlotCount slots. Other progress proves nothing: a chain that the evaluator lost advances
-	// too, and so do the chains beside it.
+	// too, and so do the chains beside it. From a slot in which the evaluator has lost a task of this group,
+	// derived reports prove nothing either, because they are those of the other groups.
 	reshareInterval = 120 * time.Millisecond
 	frontSlotCount  = 8
 	maxReshareShift = 6
@@ -30,7 +31,8 @@ const (
 	// A group gets an equal share of the evaluator's memory, or its fraction of the evaluator's tasks, up to one in minShareCount.
 	minShareCount = 6
 	// The window of a group with a hot partition is up to hotWindowFactor times longer, to span
-	// the windowSlotCount slots by which the reports of a substitute may be late.
+	// the windowSlotCount slots by which the reports of a substitute may be late. Several such windows
+	// exceed the evaluator's memory, so none is longer while that is full.
 	hotWindowFactor = 4
 	windowSlotCount = state.Slot(250 * time.Millisecond / state.SlotWidth)
 	// While View.IsContended, a backlog blocks many tasks that are in no long chain. A task in shorter queues
@@ -62,8 +64,9 @@ type sharing struct {
 	shared      []sharedTask
 	windowStart int
 	newestSlot  state.Slot // Of shared.
-	// shareCount is the last wire.Reports.ShareCount of the local evaluator. It applies until shareCountUntil.
+	// shareCount and isEvaluatorFull are from the last wire.Reports of the local evaluator. They apply until shareCountUntil.
 	shareCount      int
+	isEvaluatorFull bool
 	shareCountUntil time.Duration
 
 	evaluators []evaluatorFeed
@@ -73,6 +76,9 @@ type sharing struct {
 	reshareCount int           // Since then.
 	resharedAt   time.Duration // To the local evaluator.
 	hasLostChain bool          // See lostChainInterval.
+	// lostSlot is the oldest wire.Reports.LostSlot of the local evaluator since its last reshare. It applies until lostSlotUntil.
+	lostSlot      state.Slot
+	lostSlotUntil time.Duration
 
 	dependency wire.Dependency // Scratch.
 	blockers   []*task         // Scratch, used as a stack.
@@ -121,10 +127,21 @@ func (s *sharing) retrySharing(t *task) {
 
 // finishSharing follows the resolution of t.
 func (e *Executor) finishSharing(t *task) {
-	if s := &e.sharing; t.hasDerivedReport && t.Slot <= e.executed+frontSlotCount {
+	if s := &e.sharing; t.hasDerivedReport && t.Slot <= e.executed+frontSlotCount && (t.Slot < s.lostSlot || e.context.Now >= s.lostSlotUntil) {
 		s.advancedAt, s.reshareCount = e.context.Now, 0
 	}
 	e.sharing.wakeShareWaiters(t)
+}
+
+// recordLostSlot follows a message of the local evaluator whose LostSlot is slot.
+func (s *sharing) recordLostSlot(slot state.Slot) {
+	if slot == 0 {
+		return
+	}
+	if s.context.Now >= s.lostSlotUntil || slot < s.lostSlot {
+		s.lostSlot = slot
+	}
+	s.lostSlotUntil = s.context.Now + windowTimeout
 }
 
 // detectLostChain follows a pulled report of source that was missing.
@@ -211,10 +228,10 @@ func (e *Executor) shareTasks() {
 		s.shared, s.windowStart, s.newestSlot = nil, 0, 0
 		s.epoch++
 	}
-	windowLength := s.getWindowLength()
+	windowLength, isFull := s.getWindowLength(), s.isEvaluatorFull && now < s.shareCountUntil
 	fitsWindow := func(slot state.Slot) bool {
 		length := len(s.shared) - s.windowStart
-		return length <= windowLength || slot <= s.newestSlot || length <= hotWindowFactor*windowLength && slot <= e.executed+windowSlotCount
+		return length <= windowLength || slot <= s.newestSlot || !isFull && length <= hotWindowFactor*windowLength && slot <= e.executed+windowSlotCount
 	}
 	for len(s.candidates) > 0 && fitsWindow(s.candidates[0].ref.Slot) {
 		if h := s.candidates.popHandle(); h.isBefore(stageReported) && h.task.isBlocked() || h.isBefore(stageResolved) && h.task.firstWaiter != nil {
@@ -284,7 +301,7 @@ func (s *sharing) updateEvaluators(isStalled bool) (needsReshare bool) {
 			index, s.evaluators = len(s.evaluators), append(s.evaluators, evaluatorFeed{node: node})
 		}
 		if s.evaluators[index].firstEpoch = s.epoch + 1; isLocal {
-			if s.advancedAt, s.resharedAt, s.hasLostChain = c.Now, c.Now, false; isStalled {
+			if s.advancedAt, s.resharedAt, s.hasLostChain, s.lostSlotUntil = c.Now, c.Now, false, 0; isStalled {
 				s.reshareCount++
 			}
 		}

@@ -97,6 +97,26 @@ func TestOnlyProgressOfTheOldestChainPostponesResharing(t *testing.T) {
 	}
 }
 
+// The derived reports are those of group 1, whose chain the evaluator still has.
+func TestProgressFromALostSlotDoesNotPostponeResharing(t *testing.T) {
+	const chainLength = 20
+	for lostIndex, expectsReshare := range map[int]bool{2: true, chainLength - 1: false} {
+		r := newReplica(t, sharingLayout, 0)
+		chain := r.deliverChain("account", chainLength)
+		last := chain[chainLength-1].Ref
+		require.Contains(t, r.runFor(50*time.Millisecond).listSharedRefs(), last)
+		r.handleMessage(localEvaluator, &wire.Reports{Route: wire.RouteDerived, LostSlot: chain[lostIndex].Slot})
+		reshareCount := 0
+		for _, attempt := range chain[:chainLength-2] {
+			if r.receiveDerivedReport(localEvaluator, attempt); slices.Contains(r.runFor(30*time.Millisecond).listSharedRefs(), last) {
+				reshareCount++
+			}
+		}
+		require.Equal(t, expectsReshare, reshareCount > 0, "lostIndex=%d", lostIndex)
+		require.LessOrEqual(t, reshareCount, 1, "lostIndex=%d", lostIndex)
+	}
+}
+
 func TestOlderTaskIsSharedAlthoughTheWindowIsFull(t *testing.T) {
 	r := newReplica(t, sharingLayout, 0)
 	r.context.QueueBytes = 2 << 20
@@ -122,6 +142,19 @@ func TestWindowIsLongerForTasksOfTheOldestSlots(t *testing.T) {
 		return len(r.runFor(50 * time.Millisecond).listSharedRefs())
 	}
 	require.Greater(t, countShared(0), 3*countShared(state.Slot(time.Second/state.SlotWidth)))
+}
+
+func TestWindowIsNotLongerWhileTheEvaluatorIsFull(t *testing.T) {
+	countShared := func(isFull bool, age time.Duration) int {
+		r := newReplica(t, sharingLayout, 0)
+		r.context.QueueBytes = 2 << 20
+		r.handleMessage(localEvaluator, &wire.Reports{Route: wire.RouteDerived, ShareCount: sharingLayout.GroupCount, IsFull: isFull})
+		r.runFor(age)
+		r.deliverChain("account", 120)
+		return len(r.runFor(50 * time.Millisecond).listSharedRefs())
+	}
+	require.Greater(t, countShared(false, 0), 3*countShared(true, 0))
+	require.Equal(t, countShared(false, 0), countShared(true, 2*time.Second))
 }
 
 func TestWindowFollowsTheGroupsFractionOfTheEvaluatorsTasks(t *testing.T) {

@@ -74,7 +74,9 @@ func TakeOutput(t testing.TB, context *protocol.Context) (output []protocol.Enve
 	output = slices.Clone(output)
 	for i := range output {
 		if message, ok := output[i].Body.(wire.Message); ok && output[i].To == protocol.RoleNetwork {
-			frame, err := wire.DecodeFrame(EncodeFrame(0, message))
+			encoder := wire.Encoder{Version: context.View.GetActiveVersion()}
+			encoder.Append(message)
+			frame, err := wire.DecodeFrame(encoder.Finish(0))
 			require.NoError(t, err)
 			output[i].Body = frame.Messages[0]
 		}
