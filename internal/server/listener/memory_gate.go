@@ -22,7 +22,7 @@ type MemoryGate interface {
 	FinishRead()
 }
 
-// GateListener returns listener, which must accept TCP connections, with gate before its accepts and their reads.
+// GateListener returns listener, which must accept TCP connections, with gate before their reads.
 func GateListener(listener net.Listener, gate MemoryGate) net.Listener {
 	return gatedListener{listener, gate}
 }
@@ -32,7 +32,7 @@ type gatedListener struct {
 	gate MemoryGate
 }
 
-// Accept implements net.Listener.
+// Accept implements net.Listener. It does not wait for the gate, because a health check would then wait for each connection ahead of it.
 func (l gatedListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
 	if err != nil {
@@ -53,7 +53,9 @@ type gatedCredentials struct {
 
 // ServerHandshake implements credentials.TransportCredentials.
 func (c gatedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return c.TransportCredentials.ServerHandshake(newGatedConnection(connection, c.gate))
+	gated := newGatedConnection(connection, c.gate)
+	gated.waitToRead() // gRPC then allocates the state of the connection. If this fails, so does the first read.
+	return c.TransportCredentials.ServerHandshake(gated)
 }
 
 type gatedConnection struct {
@@ -76,12 +78,10 @@ type readyRead struct {
 	retry                  <-chan struct{}
 }
 
-// newGatedConnection waits for gate, because the server then allocates the state of the connection.
 func newGatedConnection(connection net.Conn, gate MemoryGate) *gatedConnection {
 	c := &gatedConnection{TCPConn: connection.(*net.TCPConn), gate: gate}
 	c.socket, _ = c.SyscallConn() // It fails only for a nil connection.
 	c.readSocket = c.readIfAdmitted
-	c.waitToRead() // If it fails, so does the first read.
 	return c
 }
 

@@ -98,6 +98,24 @@ func TestOpenConnectionIsNotServedWhileTheGateIsClosed(t *testing.T) {
 	}
 }
 
+// Otherwise a health check would wait for one opening of the gate per connection ahead of it.
+func TestConnectionsAreAcceptedWhileTheGateIsClosed(t *testing.T) {
+	const connectionCount = 5
+	gate, limiter := new(testGate), NewLimiter(100)
+	gate.setClosed(true)
+	defer gate.setClosed(false)
+	sendRequest, results := startGatedServer(t, "http", gate, limiter), make(chan error, connectionCount)
+	for range connectionCount {
+		go func() { results <- sendRequest(t.Context()) }()
+	}
+	require.Eventually(t, func() bool { return gate.refusedCount.Load() >= connectionCount }, 30*time.Second, time.Millisecond)
+	require.Empty(t, results)
+	gate.setClosed(false)
+	for range connectionCount {
+		require.NoError(t, <-results)
+	}
+}
+
 func TestReadOfAClosedSocketEndsWhileTheGateIsClosed(t *testing.T) {
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -128,8 +146,8 @@ func TestReadOfAClosedSocketEndsWhileTheGateIsClosed(t *testing.T) {
 	}
 }
 
-// The server allocates the state of a connection as soon as it has accepted that.
-func TestAcceptWaitsWhileTheGateIsClosed(t *testing.T) {
+// gRPC allocates the state of a connection as soon as its handshake has ended.
+func TestHandshakeWaitsWhileTheGateIsClosed(t *testing.T) {
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer socket.Close() //nolint:errcheck // It has no pending data.
@@ -139,7 +157,10 @@ func TestAcceptWaitsWhileTheGateIsClosed(t *testing.T) {
 	gate, accepted := new(testGate), make(chan net.Conn, 1)
 	gate.setClosed(true)
 	go func() {
-		connection, _ := GateListener(socket, gate).Accept() // A failure yields nil.
+		connection, err := socket.Accept() // A failure yields nil.
+		if err == nil {
+			connection, _, _ = GateCredentials(insecure.NewCredentials(), gate).ServerHandshake(connection)
+		}
 		accepted <- connection
 	}()
 	require.Eventually(t, func() bool { return gate.refusedCount.Load() > 0 || len(accepted) > 0 }, time.Minute, time.Millisecond)
