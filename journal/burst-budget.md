@@ -48,7 +48,7 @@ so the new build may recover more slowly.
 
 ## What remains
 
-Unknown outcomes are rarer, but not gone, and the simulator does not show the rest. The lasting refusals are [an open bug](bugs/chain_outlasts_burst.md).
+Unknown outcomes are rarer, but [not gone](bugs/burst_fills_base_windows.md). The lasting refusals came from [an overflow of the evaluator](bugs/chain_outlasts_burst.md).
 
 An overload that only retries sustain was not reproduced. Five nodes on two shared cores got 8,000 concurrent writes of 100 keys, each repeated until it committed. Both builds had finished after 13 to 15 s,
-with refusals that fell as the writes ended. The case that was reported had a memory budget of 128 MiB, which was not tried.
+with refusals that fell as the writes ended. The case that was reported had a memory budget of 128 MiB, which was not tried. The simulator shows [such an overload](bugs/restamps_sustain_overload.md) with larger requests.

@@ -7,9 +7,10 @@ They read the group's load only every 100 ms, and hedges could fill each window 
 
 **Fix.** A group's [budget for bursts](../burst-budget.md) is 3,072 calls plus its sustained load, and follows every view. A hedge gets no extra room during a burst. A congested window refuses a call that cannot finish.
 
-**Result.** Real processes had 2,999 to 8,922 unknown outcomes in four bursts, instead of 22,369 to 122,618. The simulator has none.
+**Result.** Real processes had 2,999 to 8,922 unknown outcomes in four bursts, instead of 22,369 to 122,618. The simulator then showed two further causes: [an overflow of the evaluator](chain_outlasts_burst.md), which is fixed,
+and [a saturated network thread](restamps_sustain_overload.md), which is open.
 
 **Cost.** A step of the load beyond that budget waits a round trip for its window.
 
 **Tests.** `simulation.TestBurstLeavesNoOutcomeUnknown`, `coordinator.TestBurstWindowStaysSmallWhileCallsWaitAlthoughTheLoadDecays` and
-`coordinator.TestCallThatCannotFinishInACongestedQueueIsRefusedAlthoughThereIsRoom`.
+`coordinator.TestCallThatCannotFinishInACongestedQueueIsRefusedAlthoughThereIsRoom`. `simulation.TestOverloadOfTheNetworkThreadEndsWithItsBurst` is an expected failure for the rest.

@@ -64,7 +64,8 @@
 // waits at a full limit for half of its timeout, at most 750 ms, and only while it can still finish, so the backlog of a stall causes no
 // refusal. Once a wait of 400 ms or more has expired, the limit refuses its queue, all hedges and the calls that would wait, keeps its last
 // quarter for writes, and grows only with its completion rate. That ends a second after its last refusal. Hedges and bulk calls never wait.
-// A refusal carries a retry-after time. Pulls and re-stamps have budgets, and stop for a congested group.
+// A refusal carries a retry-after time. Pulls and re-stamps have budgets, and stop for a congested group. An excluded attempt, and a first
+// one that was dropped, are replaced without one.
 //
 // # Read allowances
 //
