@@ -140,6 +140,40 @@ func TestCopyOfTheSourceVerifiesNoShardWhileTheThirdReplicaIsAbsent(t *testing.T
 	}
 }
 
+// After an upgrade from format 3, every replica counts as an unverified copy.
+func TestCopyNeedsNoDigestOfAnotherCopy(t *testing.T) {
+	cluster, replicas := startMockCluster(t, 1)
+	for index, replica := range replicas {
+		status := newMockStatus(fmt.Sprint("node", index))
+		status.FirstCopiedSlot = 0
+		replica.status.Store(status)
+	}
+	replicas[2].failExports(errCutNotHeld)
+	requireCorrectBackup(t, cluster, t.TempDir())
+}
+
+func TestResumedBackupKeepsTheIndependentVerifierOfAFinishedGroup(t *testing.T) {
+	cluster, replicas := startMockCluster(t, 2)
+	cluster.Status.Reporter = "node1" // The source, which node2 verifies first.
+	status := newMockStatus("node2")
+	status.FirstCopiedSlot = 0
+	replicas[2].status.Store(status)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	replicas[0].onRelease.Store(new(func() { interrupt() }))
+	for _, replica := range replicas[3:] {
+		replica.failExports(errUnreachable)
+	}
+	directory := t.TempDir()
+	_, err := cluster.Create(ctx, directory, backup.Options{})
+	require.ErrorContains(t, err, "the same command resumes")
+	for index := range 3 {
+		replicas[index].failExports(errCutNotHeld)
+		replicas[3+index].failExports(nil)
+	}
+	requireCorrectBackup(t, cluster, directory)
+}
+
 func TestCopyNeedsNoAbsentReplicaThatIsContradictedOrRedundant(t *testing.T) {
 	for _, regionCount := range []int{3, 5} {
 		cluster, replicas := startMockLayout(t, topology.Layout{RegionCount: regionCount, GroupCount: 1, ShardCount: 12})

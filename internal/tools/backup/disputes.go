@@ -25,14 +25,15 @@ func (g *groupCopier) findDisputes(ctx context.Context, isRepeat bool) error {
 
 	// A dispute about effects names no shard, so the digests of all its replicas must locate it.
 	contradicted, disputing := listDifferingReplicas(statuses)
-	// Without two independent replicas, any other one may hold the only correct copy, so each must have the same digest.
-	shards := g.findUnconfirmedShards(ctx, responsive, statuses)
-	shards = slices.DeleteFunc(shards, func(number uint32) bool {
+	// Without two independent replicas, none may differ, and each independent one must answer: it may hold the only correct copy.
+	hasCopy := g.listCopyingReplicas(statuses)
+	shards := slices.DeleteFunc(g.findUnconfirmedShards(ctx, responsive, hasCopy), func(number uint32) bool {
 		return !slices.ContainsFunc(replicas, func(replica *adminv1.Member) bool {
 			digest := g.votes[number][replica.Name]
-			return digest != g.group.Shards[number].Digest && !contradicted[replica.Name] && (digest != "" || !isRepeat)
+			return digest != g.group.Shards[number].Digest && !contradicted[replica.Name] && (digest != "" || !isRepeat && !hasCopy[replica.Name])
 		})
 	})
+	g.preferIndependentVerifiers(hasCopy)
 	replicas = slices.DeleteFunc(replicas, func(replica *adminv1.Member) bool { return !disputing[replica.Name] })
 	_ = g.collectDigests(ctx, replicas, func() []uint32 { return slices.Clone(g.shards) }) // An absent digest disputes its shard.
 	if ctx.Err() != nil {
@@ -48,15 +49,31 @@ func (g *groupCopier) findDisputes(ctx context.Context, isRepeat bool) error {
 	return nil
 }
 
-// findUnconfirmedShards asks replicas for digests until two independent ones agree with each shard, and returns the shards
-// that remain. A replica with an unverified copy of a peer's rows repeats that peer's errors; see admin.Evidence.
-func (g *groupCopier) findUnconfirmedShards(ctx context.Context, replicas []*adminv1.Member, statuses []*adminv1.NodeStatus) []uint32 {
+// listCopyingReplicas returns the names of those with an unverified copy of a peer's rows, which repeats that peer's errors; see admin.Evidence.
+func (g *groupCopier) listCopyingReplicas(statuses []*adminv1.NodeStatus) map[string]bool {
 	hasCopy := map[string]bool{}
 	for _, status := range statuses {
 		if status != nil && status.FirstCopiedSlot <= uint64(g.manifest.Slot) {
 			hasCopy[status.Name] = true
 		}
 	}
+	return hasCopy
+}
+
+// preferIndependentVerifiers serves a resumed backup, which has only the digests of the source and the verifier.
+func (g *groupCopier) preferIndependentVerifiers(hasCopy map[string]bool) {
+	for number, shard := range g.group.Shards {
+		for node, digest := range g.votes[number] {
+			if hasCopy[shard.VerifiedBy] && !hasCopy[node] && digest == shard.Digest && node != g.getPart(shard).Node {
+				shard.VerifiedBy = node
+				g.group.Shards[number] = shard
+			}
+		}
+	}
+}
+
+// findUnconfirmedShards asks replicas for digests until two independent ones agree with each shard, and returns the shards that remain.
+func (g *groupCopier) findUnconfirmedShards(ctx context.Context, replicas []*adminv1.Member, hasCopy map[string]bool) []uint32 {
 	unconfirmed := slices.Clone(g.shards)
 	listUnconfirmedShards := func() []uint32 {
 		unconfirmed = slices.DeleteFunc(unconfirmed, func(number uint32) bool {
