@@ -92,7 +92,8 @@ spec:
             failureThreshold: 1
           livenessProbe:
             httpGet: {path: /healthz, port: http, scheme: HTTPS}
-            timeoutSeconds: 5
+            # Near its memory budget, an overloaded node can take several seconds to answer.
+            timeoutSeconds: 20
             # A stuck node does not wait a day for the lease.
             terminationGracePeriodSeconds: 60
           # A CPU limit would pause the process. The memory above memory_budget_mib is page cache.

@@ -49,7 +49,10 @@ func runCrashWatchdog(heartbeats uintptr, interval unix.Timespec) {
 		noWait         unix.Timespec
 	)
 	standardError := unix.PollFd{Fd: 2, Events: unix.POLLOUT}
+	allSignals := ^uint64(0)
 	entersyscall()
+	// The handler of a fatal signal would write the trace on this thread.
+	_, _, _ = syscall.RawSyscall6(unix.SYS_RT_SIGPROCMASK, unix.SIG_BLOCK, uintptr(unsafe.Pointer(&allSignals)), 0, unsafe.Sizeof(allSignals), 0, 0)
 	for missedCount := 0; ; {
 		if _, _, errno := syscall.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&interval)), 0, 0); errno != 0 {
 			continue

@@ -10,6 +10,7 @@
 
 A socket, such as journald's, and a pipe of another user cannot be opened again. For those, a thread outside the scheduler ends the process once no goroutine has run for 5 s
 while descriptor 2 is full. It counts its own wake-ups, so a pause of the process does not trigger it.
+It blocks all signals. The first version did not, and its test hung in 3 runs under load. A SIGABRT aimed at the watchdog's thread then hung 10 of 10 nodes, and now none.
 
 **Rejected.** A flag on the inherited descriptor would split the records of its other writers. A kernel timer that sends SIGKILL would also end a paused node,
 and a process that relays the trace is killed with its service or container.

@@ -2,6 +2,7 @@ package listener
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"sync"
@@ -15,6 +16,8 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/mem"
+
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 )
 
 type testGate struct {
@@ -114,6 +117,31 @@ func TestConnectionsAreAcceptedWhileTheGateIsClosed(t *testing.T) {
 	for range connectionCount {
 		require.NoError(t, <-results)
 	}
+}
+
+func TestHealthCheckIsAnsweredWhileTheGateIsClosed(t *testing.T) {
+	socket, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	gate, server := new(testGate), &http.Server{Handler: http.NotFoundHandler()}
+	gate.setClosed(true)
+	go server.Serve(GateListener(socket, gate)) //nolint:errcheck // It ends with Close.
+	defer server.Close()                        //nolint:errcheck // It has no pending data.
+	result := make(chan error, 1)
+	go func() {
+		response, err := (&http.Client{Transport: new(http.Transport)}).Get("http://" + socket.Addr().String() + "/healthz")
+		if err == nil {
+			err = response.Body.Close()
+		}
+		result <- err
+	}()
+	require.Eventually(t, func() bool { return gate.refusedCount.Load() > 0 || len(result) > 0 }, time.Minute, time.Millisecond)
+	var violation error
+	if len(result) == 0 {
+		violation = errors.New("the request for /healthz waits for the gate")
+	}
+	gate.setClosed(false)
+	require.NoError(t, <-result)
+	knownbug.ExpectFailure(t, "overload_fails_liveness", violation)
 }
 
 func TestReadOfAClosedSocketEndsWhileTheGateIsClosed(t *testing.T) {
