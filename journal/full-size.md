@@ -174,3 +174,8 @@ Of 109 million trades, 141,447 had no result and 2.6 million were late, 1.6 mill
 
 Most episodes of refusals came while the servers lost 1.2 to 1.6 cores, with execution 0.7 to 0.75 busy on average. Evaluators stayed under 0.4 threads per region in the seconds that were inspected, and pulls under 10,000 per second.
 So the feedback of the first set did not appear. Six groups lack the capacity of execution, which more groups have.
+
+## Sixth set of machines
+
+Admission, the bound on memory and the recovery from a full evaluator have changed since the fifth set. One host cannot offer this load, so:
+do `full_size.toml` and `full_size_faults.toml` still run without a refusal on 110 servers, and at what latency?
