@@ -32,11 +32,30 @@ func TestDetectorTellsFutureAppendedKeysFromHashes(t *testing.T) {
 		}
 	}
 	require.True(t, isAhead(newKey("{outbox}/", time.Second)))
-	require.True(t, isAhead(newKey("{outbox}/", 100*year)))
+	require.True(t, isAhead(newKey("{outbox}/", 19*year)))
 	require.True(t, isAhead(newKey("{outbox}/17", year)))
 	require.True(t, isAhead(newKey("{outbox}/2027", 5*time.Minute)), "it has as many digits as 100,000 hashes")
 	require.False(t, isAhead(newKey("{outbox}/", -time.Second)))
 	require.False(t, isAhead(newKey("outbox/", time.Hour)), "an append needs a hash tag")
+}
+
+func TestOrdinaryIDsAreNotAheadAndHideNoAppendedKey(t *testing.T) {
+	now := time.Date(2027, 1, 10, 0, 0, 0, 0, time.UTC)
+	currentSlot := uint64(time.Duration(now.UnixNano()) / txn.SlotWidth)
+	for name, newKey := range map[string]func(index int64) string{
+		"untagged position":        func(index int64) string { return "processed/" + txn.NewPosition(currentSlot-uint64(index), 1).String() },
+		"untagged hash":            func(index int64) string { return fmt.Sprintf("blob/%.14x", sha256.Sum256(fmt.Append(nil, index))) },
+		"hexadecimal milliseconds": func(index int64) string { return fmt.Sprintf("{b}/%012x%016x", now.UnixMilli()-index*5e8, index) },
+		"decimal milliseconds":     func(index int64) string { return fmt.Sprintf("{b}/%014d%014d", now.UnixMilli()-index*5e8, index) },
+	} {
+		var detector FutureKeyDetector
+		for index := range int64(1000) {
+			_, isAhead := detector.FindPosition(newKey(index), currentSlot)
+			require.False(t, isAhead, newKey(index))
+		}
+		_, isAhead := detector.FindPosition("{q}/log/"+txn.NewPosition(currentSlot+maxLeadSlots, 1).String(), currentSlot)
+		require.True(t, isAhead, name)
+	}
 }
 
 func TestDetectorFindsAKeyThatIsYearsAheadAfterAHexadecimalPrefix(t *testing.T) {
