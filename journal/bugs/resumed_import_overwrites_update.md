@@ -11,6 +11,9 @@ and the checkpoint holds the count of rows before any is written. A resumed impo
 
 A running import had the same mistake: it sent a batch again after revoking it or after the expiry of its ID, although it might have applied. It now reads the receipt first.
 
+A model-run test of this fix resumed with changed input. That was refused, but only at the end of a receipt, after the checkpoint had passed 1,022 records with the changed checksum, so the original input was refused too. Changed records without a receipt
+could also be written before the refusal. A resumption now reads and checks the input up to the last receipt before it writes anything, and holds the records without one in memory, as the earlier run did.
+
 Receipts are missing before version 6, and go with a removed group. A resumption is then refused without `--allow-rewrite`, unless the earlier run wrote nothing after its checkpoint.
 
 **What remains (open).** In those two cases a running import still repeats a batch that it has revoked or that has expired. Failing instead would end every import on a slow link, which needs the revocation.

@@ -105,6 +105,10 @@ func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Op
 	if err := checkpoint.skipRecords(ctx, source); err != nil {
 		return 0, err
 	}
+	gaps, resumedPosition, err := options.Receipts.skipRecords(ctx, source, checkpoint.Position)
+	if err != nil {
+		return 0, err
+	}
 	l := &loader{
 		Options: options, checkpoint: checkpoint, position: checkpoint.Position,
 		open: make([]*batch, options.Layout.GroupCount), unfinished: map[*batch]struct{}{},
@@ -117,6 +121,7 @@ func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Op
 	ctx, l.cancelBatches = context.WithCancel(ctx)
 	defer l.cancelBatches()
 	l.saveCheckpoint()
+	l.fillGaps(ctx, gaps, resumedPosition)
 	var sourceErr error
 	isReading := l.err == nil
 	stopFlusher := l.startFlusher(ctx)
@@ -140,9 +145,7 @@ func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Op
 	for len(l.inFlight) > 0 {
 		l.waitForBatch()
 	}
-	if sourceErr == io.EOF && l.err == nil && l.Receipts != nil && l.Receipts.maxNumber > l.position.RecordCount {
-		sourceErr = checkpoint.newMismatchError(l.Receipts.maxNumber)
-	} else if sourceErr == io.EOF || l.isSourceInterrupted {
+	if sourceErr == io.EOF || l.isSourceInterrupted {
 		sourceErr = nil
 	}
 	if l.saveCheckpoint(); l.Receipts != nil {
@@ -151,16 +154,20 @@ func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Op
 	return checkpoint.RecordCount, errors.Join(sourceErr, l.err)
 }
 
+// fillGaps adds the records up to end that the earlier runs have not written.
+func (l *loader) fillGaps(ctx context.Context, gaps []unwrittenRecord, end Position) {
+	for index := 0; index < len(gaps) && l.err == nil; index++ {
+		l.position = gaps[index].start
+		l.addRecord(ctx, gaps[index].Record)
+	}
+	if l.err == nil {
+		l.position = end
+	}
+}
+
 func (l *loader) addRecord(ctx context.Context, record Record) {
 	next, maxRecordCount := l.position, txn.MaxOperationCount
 	if next.addRecord(record); l.Receipts != nil {
-		isWritten, err := l.Receipts.isWritten(next)
-		if l.err = cmp.Or(l.err, err); err != nil {
-			return
-		} else if isWritten {
-			l.position = next
-			return
-		}
 		maxRecordCount-- // The receipt is an operation too.
 	}
 	group := l.Layout.GetKeyGroup(record.Key)

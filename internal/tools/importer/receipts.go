@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -141,12 +142,31 @@ func (r *Receipts) addReceipts(group int, values [][]byte) error {
 	return nil
 }
 
-// isWritten reports whether an earlier run has written the record that ends at position. It fails if that run had other input.
-func (r *Receipts) isWritten(position Position) (bool, error) {
-	if checksum, ok := r.checksums[position.RecordCount]; ok && checksum != position.Checksum {
-		return false, r.checkpoint.newMismatchError(position.RecordCount)
+// unwrittenRecord precedes a record that an earlier run has written.
+type unwrittenRecord struct {
+	Record
+	start Position // Before it.
+}
+
+// skipRecords reads source from start to the last record that has a receipt, and returns the records without one, which an earlier run also held in memory.
+// It fails if that run had other input, so a load must write no record and no checkpoint before. r may be nil.
+func (r *Receipts) skipRecords(ctx context.Context, source Source, start Position) (gaps []unwrittenRecord, end Position, _ error) {
+	for end = start; r != nil && end.RecordCount < r.maxNumber; {
+		record, err := source.ReadRecord()
+		if err == io.EOF {
+			return nil, start, r.checkpoint.newMismatchError(r.maxNumber)
+		} else if err = errors.Join(err, context.Cause(ctx)); err != nil {
+			return nil, start, err
+		}
+		if !r.writtenNumbers[end.RecordCount+1] {
+			gaps = append(gaps, unwrittenRecord{record, end})
+		}
+		end.addRecord(record)
+		if checksum, ok := r.checksums[end.RecordCount]; ok && checksum != end.Checksum {
+			return nil, start, r.checkpoint.newMismatchError(end.RecordCount)
+		}
 	}
-	return r.writtenNumbers[position.RecordCount], nil
+	return gaps, end, nil
 }
 
 // reserveRow returns the key of the receipt for a batch of group that ends with the record lastNumber, or "" if the cluster has no receipts.

@@ -149,6 +149,39 @@ func TestResumedLoadRefusesInputThatDiffersFromItsReceipts(t *testing.T) {
 	require.Len(t, store.writtenValues["{a}2"], 1)
 }
 
+func TestRefusedResumptionChangesNeitherTheCheckpointNorTheCluster(t *testing.T) {
+	store, load := newModelStore(), newResumableLoad(t, testLayout)
+	lostKey := "lost"
+	for testLayout.GetKeyGroup(lostKey) == testLayout.GetKeyGroup("{a}") {
+		lostKey += "x"
+	}
+	records := []Record{{"{a}1", nil}, {lostKey, make([]byte, maxBatchBytes)}, {"{a}2", nil}, {"{a}3", nil}}
+	synctest.Test(t, func(t *testing.T) {
+		require.ErrorIs(t, load.loadRecords(t.Context(), CommitterFunc(func(ctx context.Context, transaction *client.Txn) (*client.Result, error) {
+			if slices.ContainsFunc(transaction.Operations, func(operation client.Operation) bool { return operation.Key == lostKey }) {
+				time.Sleep(time.Second)
+				return nil, errCrash
+			}
+			return loseBatchResults(store).Commit(ctx, transaction)
+		}), records...), errCrash)
+	})
+	require.Contains(t, store.rows, "{a}3")
+	expected := openTestCheckpoint(t, load.path)
+	for index := range records {
+		changed := slices.Clone(records)
+		changed[index].Value = append([]byte("changed"), changed[index].Value...)
+		for _, input := range [][]Record{changed, changed[:index+1], records[:index]} {
+			require.ErrorContains(t, load.loadRecords(t.Context(), store, input...), "the first 4 records differ")
+			require.Equal(t, expected, openTestCheckpoint(t, load.path))
+			require.NotContains(t, store.rows, lostKey)
+		}
+	}
+	require.NoError(t, load.loadRecords(t.Context(), store, records...))
+	for _, record := range records {
+		require.Len(t, store.writtenValues[record.Key], 1, record.Key)
+	}
+}
+
 func TestResumedLoadWithoutReceiptsRewritesNothingByDefault(t *testing.T) {
 	before := topology.Layout{RegionCount: 1, GroupCount: 2, ShardCount: 2}
 	record := Record{Key: "key"}
