@@ -60,6 +60,7 @@ may share a LOCATION. While the cluster or S3 is unreachable, the command waits.
 		}
 		command.SetErr(server.NewLogWriter(server.ReopenStandardError(command.ErrOrStderr()))) // A blocked log must not stop the archive.
 		options.Logger, options.BaseLog = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)), command.ErrOrStderr()
+		setProcessLogger(options.Logger)
 		options.BaseBytesPerSecond = uint64(*rateMiB) << 20
 		archiver, err := waitForArchiver(command, connect, arguments[0], options)
 		if archiver == nil {

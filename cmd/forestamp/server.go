@@ -14,6 +14,12 @@ import (
 
 const defaultClusterFile = "cluster.toml"
 
+// setProcessLogger replaces the default loggers of slog, log and gRPC, which write to descriptor 2 and block while it is full.
+func setProcessLogger(logger *slog.Logger) {
+	slog.SetDefault(logger)
+	grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(logger.Handler(), slog.LevelError).Writer()))
+}
+
 func newServerCommand() *cobra.Command {
 	var options server.Options
 	var level slog.Level
@@ -34,8 +40,7 @@ the addresses of its peers from the cluster file.`,
 			// Libraries and the final error message must not wait for standard error either.
 			command.SetErr(server.NewLogWriter(server.ReopenStandardError(command.ErrOrStderr())))
 			options.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
-			slog.SetDefault(options.Logger)
-			grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(options.Logger.Handler(), slog.LevelError).Writer()))
+			setProcessLogger(options.Logger)
 			return server.RunProcess(command.Context(), options)
 		},
 	}

@@ -180,10 +180,8 @@ func TestCrashingServerExitsWithFullLogPipe(t *testing.T) {
 	require.EqualError(t, p.waitForExit(), "exit status 2")
 }
 
-func TestCrashingServerExitsWithFullLogSocket(t *testing.T) {
-	if runtime.GOOS != "linux" || testing.Short() {
-		t.Skip("needs Linux, and takes over 5 s")
-	}
+// openFullSocket returns a blocking socket that is full and is never read.
+func openFullSocket(t *testing.T) *os.File {
 	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
 	require.NoError(t, err)
 	syscall.CloseOnExec(descriptors[0])
@@ -194,7 +192,14 @@ func TestCrashingServerExitsWithFullLogSocket(t *testing.T) {
 		err = syscall.Sendto(descriptors[1], make([]byte, 4096), syscall.MSG_DONTWAIT, nil)
 	}
 	require.ErrorIs(t, err, syscall.EAGAIN)
-	p := startServerProcess(t, 1024, writer)
+	return writer
+}
+
+func TestCrashingServerExitsWithFullLogSocket(t *testing.T) {
+	if runtime.GOOS != "linux" || testing.Short() {
+		t.Skip("needs Linux, and takes over 5 s")
+	}
+	p := startServerProcess(t, 1024, openFullSocket(t))
 	waitUntilServersAnswer(t, p.Cluster.Cluster)
 
 	// Neither the full socket nor a pause ends a process that has not crashed.

@@ -9,6 +9,9 @@
 **Fix.** Every request is repeated for 45 s. After six attempts without any success, a failure of TLS or of a role's credentials is returned, and any other is logged.
 A name that does not resolve is repeated too, since a service without running instances may have no address.
 
+A model-run test of this fix found that the warning blocked an archiver for good if its standard error was a full socket: it went to the default logger of `slog`, past the archiver's queue.
+The archiver now replaces the default loggers as the server does, including that of gRPC.
+
 **Cost.** A wrong host or port fails after 45 s instead of 3 s, with a warning at 3 s.
 
-**Test.** `objectstore.TestFirstRequestSurvivesAnOutage`. `TestOnlyTransientErrorsAreRepeated` had required the early failure, and no longer does.
+**Tests.** `objectstore.TestFirstRequestSurvivesAnOutage`, and `TestArchiverRepeatsItsFirstRequestWithFullLogSocket` in `cmd/forestamp`. `TestOnlyTransientErrorsAreRepeated` had required the early failure, and no longer does.
