@@ -179,3 +179,31 @@ So the feedback of the first set did not appear. Six groups lack the capacity of
 
 Admission, the bound on memory and the recovery from a full evaluator have changed since the fifth set. One host cannot offer this load, so:
 do `full_size.toml` and `full_size_faults.toml` still run without a refusal on 110 servers, and at what latency?
+
+3c069ad on one store, in this order; no machine was replaced. The servers lost 0.25 to 0.3 cores on average, and execution of one of them was saturated in runs 1 to 3.
+Every run kept money, items and receipts, with 5 s of history, and the replicas were equal after the last. No trade of runs 1 to 3 was refused.
+
+| run | p99.99 of regions 0 to 4 | late trades | strict reads | latest send of a generator, ms | µs per trade |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 1.99, 1.91, 2.31, 1.98, 1.81 | 80 | 2.33 | 150 | 571 |
+| 2 | **2.53**, 2.36, 2.19, 2.32, 2.28 | 826 | 2.47 | 28 | 586 |
+| 3 | 2.497, 1.84, 1.74, 1.95, 1.73 | 348 | 2.26 | 24 | 571 |
+| `full_size_faults.toml`, by check | 1.97, **2.55**, 2.10, 2.28, **3.02** | | | 263 | 582 |
+
+Two of three runs passed, one of them barely. A trade took 8 to 21% more CPU time than on the fifth set. The two builds did not run on the same machines, so the cause is unknown.
+
+In run 1, half of the trades had ended after 1.29 round trips, 99% after 1.68, 99.99% after 2.12 and the last after 2.97.
+
+| mean ms per trade | total | generator | headroom | votes | execution queue | reports | hedge and other |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| all of run 1 | 235 | 1 | 116 | 84 | 5 | 12 | 18 |
+| slowest 0.01% of run 1 | 425 | 112 | 142 | 91 | 12 | 16 | 53 |
+| of run 2 | 419 | 1 | 166 | 76 | 86 | 65 | 24 |
+| of run 3 | 355 | 1 | 100 | 72 | 14 | 19 | 149 |
+
+A server used 0.93 of its 4 cores in run 1, its tunnel 0.46, and 1.71 were idle.
+
+- **Run 2** had 676 late trades in one second, in all regions, which waited about 225 ms for execution or for a report. That resembles the second voting phase of the fifth set, but was not traced. The other 150 had a headroom of 256 ms.
+- **Run 3's** late trades were all of region 0 and of one second, and most waited for a hedge or their coordinator.
+- **Both misses of the faults** were in region 2, and 4,832 trades were late because a generator was, by 221 ms on average, against 5,126 late trades of that region. The other regions stayed under 2.5 over the whole run, except the lost one.
+  Its clients had 37,945 trades without a result: 36,588 in the three seconds around the loss, and 1,357 at the return.
