@@ -153,9 +153,15 @@ func TestReplicaThatWaitsForTheSpaceForASnapshotErasesDeletedValues(t *testing.T
 	})
 	t.Run("with a blocked store", func(t *testing.T) {
 		checkErasureWithoutSpace(t, func(load *faulttest.TradeLoad) {
-			for start := time.Now(); time.Since(start) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
+			// The node frees its log and records, and could erase the value with that space. A fill after the deletion of the store would take the space for the snapshot.
+			load.WaitUntil("the deletion of the store", func() bool {
+				time.Sleep(100 * time.Millisecond)
+				if strings.Contains(load.ReadLog(outdatedNode), discardMessage) {
+					return true
+				}
 				require.NoError(t, load.GetNode(outdatedNode).FillDisk())
-			}
+				return false
+			})
 		})
 	})
 }
