@@ -11,8 +11,8 @@ A Go watch also ends once all nodes have failed, and one with a TLS alert about 
 
 **Cost.** A watch no longer waits for the renewal of certificates that have expired at all its nodes.
 
-**Open.** If a Python client trusts the nodes and they refuse its certificate, the watch still retries with warnings. In TLS 1.3 the alert follows the client's handshake. Against real nodes, grpcio 1.51 reported it
-as "Endpoint read failed" or "Connection reset by peer", which a restart or a proxy causes too, and wrote the alert only to standard error.
+**Open.** If a Python client trusts the nodes and they refuse its certificate, as foreign or as expired, the watch still retries with warnings. In TLS 1.3 the alert follows the client's handshake. Against real nodes, grpcio 1.51 reported it
+as "Endpoint read failed" or "Connection reset by peer", which a restart or a proxy causes too, and wrote the alert, such as "certificate expired", only to standard error.
 A handshake outside gRPC is impossible, because `ChannelCredentials` does not expose the key. A node could return a status only by serving HTTP/2 to unauthenticated peers.
 
 **Tests.** `client.TestWatchEndsIfACertificateIsOfAnotherAuthority`. In Python, `test_node_of_another_authority_ends_the_watch`, and `test_client_certificate_of_another_authority_ends_the_watch`, which expects the failure.

@@ -30,9 +30,9 @@ const (
 	maxRecentLag = time.Second - startMargin
 )
 
-// probeGroup passes the smallest page above after of each replica of group to accept, until that returns true, every replica has answered or
-// failed, or ctx ends. It begins in this node's region, and a silent replica delays the next one by only probeDelay.
-func (s *Service) probeGroup(ctx context.Context, group int, after state.Slot, accept func(*feed.Page) bool) {
+// probeGroup passes the page above after that probe returns for each replica of group to accept, until that returns true,
+// every replica has answered or failed, or ctx ends. It begins in this node's region, and a silent replica delays the next one by only probeDelay.
+func (s *Service) probeGroup(ctx context.Context, group int, after state.Slot, probe replicaProbe, accept func(*feed.Page) bool) {
 	if page := s.getFinalPage(group, after); page != nil {
 		accept(page)
 		return
@@ -47,7 +47,9 @@ func (s *Service) probeGroup(ctx context.Context, group int, after state.Slot, a
 		requests.Go(func() {
 			var page *feed.Page
 			if host.SleepContext(ctx, time.Duration(index)*probeDelay) {
-				page = s.probeReplica(ctx, (s.getRegion()+index)%regionCount, group, after)
+				reader := &GroupReader{service: s, group: group, region: (s.getRegion() + index) % regionCount}
+				defer reader.Close()
+				page = probe(ctx, reader, after)
 			}
 			pages <- page
 		})
@@ -59,10 +61,11 @@ func (s *Service) probeGroup(ctx context.Context, group int, after state.Slot, a
 	}
 }
 
-// probeReplica returns nil after a failure.
-func (s *Service) probeReplica(ctx context.Context, region, group int, after state.Slot) *feed.Page {
-	reader := &GroupReader{service: s, group: group, region: region}
-	defer reader.Close()
+// replicaProbe returns a page above after from the replica of reader, or nil after a failure.
+type replicaProbe func(ctx context.Context, reader *GroupReader, after state.Slot) *feed.Page
+
+// readSmallestPage is a replicaProbe.
+func readSmallestPage(ctx context.Context, reader *GroupReader, after state.Slot) *feed.Page {
 	page, err := reader.readPage(ctx, feed.Request{After: after, MaxSlotBytes: 1}, probeTimeout)
 	if err != nil {
 		return nil
@@ -70,25 +73,51 @@ func (s *Service) probeReplica(ctx context.Context, region, group int, after sta
 	return page
 }
 
+// probeDecisions returns a page whose AppliedSlot is the decided one minus the time since calledAt, or nil if the replica is not up to date.
+// It waits out a lag above maxRecentLag while the decisions stand still or catch up, since a watch could deliver nothing meanwhile.
+// A lasting lag is accepted, because the group's clocks may be behind by as much.
+func (s *Service) probeDecisions(ctx context.Context, reader *GroupReader, calledAt time.Time) (result *feed.Page) {
+	var firstSlot state.Slot
+	for previousLag := time.Duration(math.MaxInt64); ; {
+		page := readSmallestPage(ctx, reader, feed.ProbeSlot)
+		if page == nil {
+			return result
+		} else if page.AppliedSlot == math.MaxInt64 {
+			return page
+		}
+		// A replica that has just resumed from a pause does not know of its lag.
+		lag := s.backend.GetClusterTime() - page.AppliedSlot.GetEndTime()
+		if lag > admin.MaxLag {
+			return nil
+		} else if page.AppliedSlot <= firstSlot {
+			result = nil // It stays so unless the decisions advance.
+		} else {
+			result = &feed.Page{AppliedSlot: state.GetEndedSlot(page.AppliedSlot.GetEndTime() - time.Since(calledAt)), GroupCount: page.GroupCount}
+		}
+		if result != nil && (lag <= maxRecentLag || lag >= previousLag) || !host.SleepContext(ctx, probeDelay) {
+			return result
+		}
+		firstSlot, previousLag = cmp.Or(firstSlot, page.AppliedSlot), lag
+	}
+}
+
 // findCurrentPosition returns a position from shortly before its call, which precedes every transaction that is submitted after its return,
 // whatever the clocks. If those do not step meanwhile, it also precedes those that are submitted from startMargin before the call on.
 func (s *Service) findCurrentPosition(ctx context.Context) (txn.Position, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	calledAt := time.Now()
+	calledAt, callTime := time.Now(), s.backend.GetClusterTime()
+	probe := func(ctx context.Context, reader *GroupReader, _ state.Slot) *feed.Page {
+		return s.probeDecisions(ctx, reader, calledAt)
+	}
 	findSlot := func(group int) (slot state.Slot, groupCount int, _ error) {
-		s.probeGroup(ctx, group, feed.ProbeSlot, func(page *feed.Page) bool {
+		s.probeGroup(ctx, group, feed.ProbeSlot, probe, func(page *feed.Page) bool {
 			if page.AppliedSlot == math.MaxInt64 { // The group is removed.
 				slot = page.AppliedSlot
 				return true
 			}
-			// A replica that has just resumed from a pause does not know of its lag.
-			lag := s.backend.GetClusterTime() - page.AppliedSlot.GetEndTime()
-			if lag <= admin.MaxLag {
-				slot = max(slot, state.GetEndedSlot(page.AppliedSlot.GetEndTime()-time.Since(calledAt)-startMargin))
-				groupCount = max(groupCount, page.GroupCount)
-			}
-			return lag <= maxRecentLag
+			slot, groupCount = max(slot, state.GetEndedSlot(page.AppliedSlot.GetEndTime()-startMargin)), max(groupCount, page.GroupCount)
+			return callTime-page.AppliedSlot.GetEndTime() <= maxRecentLag
 		})
 		if slot == 0 {
 			return 0, 0, fmt.Errorf(`no replica of group %d that answers is up to date; see "forestamp status"`, group)
@@ -137,7 +166,7 @@ func (w *watch) findOldestToken(ctx context.Context, compacted *CompactedError) 
 		case known.Phase != clusterv1.Group_JOINING:
 			*slot = cmp.Or(state.Slot(known.LastSlot), unknownSlot) // No later slot needs a removed group.
 			probes.Go(func() {
-				w.probeGroup(ctx, group, compacted.After, func(page *feed.Page) bool {
+				w.probeGroup(ctx, group, compacted.After, readSmallestPage, func(page *feed.Page) bool {
 					if !page.IsCompacted && page.AppliedSlot > compacted.After {
 						*slot = 0
 					} else if page.CompactedSlot != 0 {
