@@ -233,7 +233,7 @@ func (c *Client) runSender(ctx context.Context, e *endpoint, stream grpc.ClientS
 			message.Data = apicodec.AppendCall(message.Data, call.Call, txn.RequestID(call.id), call.timeout)
 		}
 		if clear(batch); len(message.Data) > 0 {
-			if activity.isReplyAwaited.Store(true); stream.SendMsg(&message) != nil {
+			if activity.recordSend(len(message.Data)); stream.SendMsg(&message) != nil {
 				return
 			}
 		}

@@ -39,6 +39,15 @@ func (c *Client) getKeepaliveParameters() keepalive.ClientParameters {
 type connectionActivity struct {
 	lastReadAt     atomic.Int64 // A time.Duration.
 	isReplyAwaited atomic.Bool  // No byte has arrived since the last send.
+	// maxMessageBytes is the size of the largest message since the last tick of detectDroppedConnection.
+	maxMessageBytes atomic.Int64
+}
+
+func (a *connectionActivity) recordSend(byteCount int) {
+	if int64(byteCount) > a.maxMessageBytes.Load() {
+		a.maxMessageBytes.Store(int64(byteCount))
+	}
+	a.isReplyAwaited.Store(true)
 }
 
 // recordRead returns the new lastReadAt.
@@ -55,22 +64,24 @@ func (c *Client) detectDroppedConnection(ctx context.Context, e *endpoint, chann
 	defer probes.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ticks, timeout := time.Tick(idleTickInterval), c.getKeepaliveParameters().Timeout
+	ticks := time.Tick(idleTickInterval)
+	var timeout, transferTime time.Duration // A probe may queue behind a message for transferTime.
 	for previousReadAt, silentTime := int64(0), time.Duration(0); ; {
 		select {
 		case <-ticks:
 		case <-ctx.Done():
 			return nil
 		}
+		transferTime = max(transferTime-idleTickInterval, time.Duration(activity.maxMessageBytes.Swap(0))*maxTransferTimePerByte)
 		switch readAt := activity.lastReadAt.Load(); {
 		case readAt != previousReadAt:
 			previousReadAt, silentTime = readAt, 0
-		case silentTime >= timeout:
+		case silentTime > 0 && silentTime >= timeout:
 			return fmt.Errorf("%w within %v on one of several connections", errNoMessage, timeout)
 		case silentTime > 0:
 			silentTime += idleTickInterval
 		case activity.isReplyAwaited.Load() && e.lastReadAt.Load() > readAt:
-			silentTime = idleTickInterval
+			silentTime, timeout = idleTickInterval, c.getKeepaliveParameters().Timeout+transferTime.Truncate(idleTickInterval)
 			// A call may rightly wait longer, but this has a response at once. Even an error proves that the connection works.
 			probes.Go(func() { _, _ = pb.NewForestampClient(channel).GetNode(ctx, &pb.GetNodeRequest{}) })
 		}
