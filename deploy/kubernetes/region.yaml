@@ -92,8 +92,7 @@ spec:
             failureThreshold: 1
           livenessProbe:
             httpGet: {path: /healthz, port: http, scheme: HTTPS}
-            # Near its memory budget, an overloaded node can take several seconds to answer.
-            timeoutSeconds: 20
+            timeoutSeconds: 5
             # A stuck node does not wait a day for the lease.
             terminationGracePeriodSeconds: 60
           # A CPU limit would pause the process. The memory above memory_budget_mib is page cache.

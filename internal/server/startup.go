@@ -68,7 +68,8 @@ func startHTTPServer(s *Server) (*listeners, error) {
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          listener.NewHTTPErrorLog(s.Logger),
 	}
-	listener.LimitRequestMemory(l.httpServer)
+	listener.GateRequests(l.httpServer)
+	listener.LimitRequestMemory(l.httpServer) // Its limits also cover the requests that wait for the gate.
 	go func() { s.Fail(fmt.Errorf("serve http_address: %w", l.httpServer.Serve(socket))) }()
 	return l, nil
 }

@@ -77,12 +77,23 @@ func (g *Guard) StartRead() <-chan struct{} {
 // FinishRead implements listener.MemoryGate.
 func (g *Guard) FinishRead() { g.readCount.Add(-1) }
 
+// StartExemptRead implements listener.MemoryGate. The gate stays closed until the heap has room, which can be seconds after a collection has ended the exhaustion.
+// These reads stop an eighth of the reserve before that returns, or balanceMemory would conclude that the clients are not its cause.
+func (g *Guard) StartExemptRead() bool {
+	g.readCount.Add(1)
+	if table := g.table.Load(); table != nil && g.isExhausted(table, table.ReserveBytes/8) {
+		g.FinishRead()
+		return false
+	}
+	return true
+}
+
 // IsHeapShort reports whether the heap has lacked memory, even with all that the row cache can lend, within shortageHold.
 func (g *Guard) IsHeapShort() bool { return g.isShort.Load() }
 
 // measureMemory closes the gate if memory is exhausted.
 func (g *Guard) measureMemory() {
-	if table := g.table.Load(); table == nil || !g.isExhausted(table) || !g.retry.CompareAndSwap(nil, new(make(chan struct{}))) {
+	if table := g.table.Load(); table == nil || !g.isExhausted(table, 0) || !g.retry.CompareAndSwap(nil, new(make(chan struct{}))) {
 		return
 	}
 	select {
@@ -122,7 +133,7 @@ func (g *Guard) balanceMemory(ctx context.Context, table Table, updateLoan func(
 		case <-ctx.Done():
 		case <-g.wakeups:
 			g.freeMemory(&table, measureRoom, bound)
-			if g.externalBytes.Store(g.measureExternal()); g.isExhausted(&table) {
+			if g.externalBytes.Store(g.measureExternal()); g.isExhausted(&table, 0) {
 				g.table.Store(nil)
 				resumeAt = time.Now().Add(suspensionTime)
 			}
@@ -159,10 +170,10 @@ func (g *Guard) freeMemory(table *Table, updateLoan func(isUrgent bool) (roomByt
 	}
 }
 
-// isExhausted reports whether the process uses a quarter of its reserve, and the runtime's excess over its limit is a part of that.
-func (g *Guard) isExhausted(table *Table) bool {
+// isExhausted reports whether the process, with addedBytes more, uses a quarter of its reserve, and the runtime's excess over its limit is a part of that.
+func (g *Guard) isExhausted(table *Table, addedBytes int64) bool {
 	usedBytes, limitBytes := g.measureRuntime()
-	usedBytes += g.readCount.Load() * readBytes
+	usedBytes += g.readCount.Load()*readBytes + addedBytes
 	return usedBytes > limitBytes+table.ReserveBytes/8 && usedBytes+g.externalBytes.Load() > table.StorageBytes+table.RuntimeBytes+unaccountedBytes+table.ReserveBytes/4
 }
 

@@ -103,6 +103,22 @@ func TestUnfinishedReadsCountAsMemory(t *testing.T) {
 	})
 }
 
+func TestExemptReadsPassAClosedGateButExhaustNoMemory(t *testing.T) {
+	runWithHeapModel(t, 0, func(m *heapModel) {
+		m.garbageBytes.Store(modelLimitBytes + 50<<20)
+		m.measureMemory()
+		require.False(t, m.StartExemptRead())
+		m.garbageBytes.Store(modelLimitBytes)
+		require.NotNil(t, m.StartRead())
+		readCount := 0
+		for ; readCount < 10_000 && m.StartExemptRead(); readCount++ {
+		}
+		require.Equal(t, 12<<20, readCount*readBytes) // The process had 900 MiB, and is exhausted at 928.
+		m.FinishRead()
+		require.True(t, m.StartExemptRead())
+	})
+}
+
 func TestConnectionsAreClosedOnlyIfTheWorkInProgressFreesNoMemory(t *testing.T) {
 	runWithHeapModel(t, 5000, func(m *heapModel) {
 		m.liveBytes.Store(220 << 20)

@@ -30,7 +30,11 @@ func LimitRequestMemory(server *http.Server) {
 		// below 4 MiB, but accepts this one. TestUnreadBodiesDoNotBlockTheirHTTP2Connection fails if a release does not.
 		MaxReceiveBufferPerConnection: maxHTTP2StreamCount * api.HTTP2StreamWindowBytes,
 	}
-	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+	getContext := server.ConnContext
+	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
+		if getContext != nil {
+			ctx = getContext(ctx, connection)
+		}
 		return context.WithValue(api.NewHTTPConnectionContext(ctx), streamCountKey{}, new(atomic.Int32))
 	}
 	handler := server.Handler

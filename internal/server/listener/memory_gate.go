@@ -2,10 +2,15 @@ package listener
 
 import (
 	"cmp"
+	"context"
+	"crypto/tls"
 	"io"
 	"net"
+	"net/http"
+	"runtime"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/mem"
@@ -14,12 +19,22 @@ import (
 // gRPC and net/http buffer what they read before any handler can reserve memory for it: up to a window for
 // each stream. So the sockets of clients are not read while the process lacks memory, and TCP holds back their senders.
 
+const (
+	// exemptHTTPBytes holds the TLS handshake and the request of a health check, which looks like any other client until both are read.
+	// These first bytes of a connection may pass a closed gate.
+	exemptHTTPBytes = 4 << 10
+	// exemptPollInterval separates the calls of StartExemptRead for one connection.
+	exemptPollInterval = 250 * time.Millisecond
+)
+
 // MemoryGate admits the reads of client connections.
 type MemoryGate interface {
 	// StartRead returns nil if a connection may read, which must call FinishRead once it has handled the data.
 	// Otherwise the caller waits for the channel to close, and asks again.
 	StartRead() <-chan struct{}
 	FinishRead()
+	// StartExemptRead reports whether a small read that StartRead has refused may proceed. If so, it must call FinishRead too.
+	StartExemptRead() bool
 }
 
 // GateListener returns listener, which must accept TCP connections, with gate before their reads.
@@ -38,7 +53,33 @@ func (l gatedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newGatedConnection(connection, l.gate), nil
+	gated := newGatedConnection(connection, l.gate)
+	gated.exemptBytes.Store(exemptHTTPBytes)
+	return gated, nil
+}
+
+type connectionKey struct{}
+
+// GateRequests makes a POST that has arrived within exemptHTTPBytes wait for the gate.
+// server must serve a GateListener, with or without TLS, and have no ConnContext yet.
+func GateRequests(server *http.Server) {
+	handler := server.Handler
+	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
+		if secure, hasTLS := connection.(*tls.Conn); hasTLS {
+			connection = secure.NetConn()
+		}
+		return context.WithValue(ctx, connectionKey{}, connection)
+	}
+	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if c := request.Context().Value(connectionKey{}).(*gatedConnection); request.Method == http.MethodPost && c.exemptBytes.Load() >= 0 {
+			c.finishRead() // A request that waits is no read in progress.
+			if !c.waitUntilAdmitted(c.gate.StartRead) {
+				panic(http.ErrAbortHandler) // The socket is closed.
+			}
+			c.gate.FinishRead()
+		}
+		handler.ServeHTTP(writer, request)
+	})
 }
 
 // GateCredentials is GateListener for gRPC, which sets its socket options only on a *net.TCPConn from its listener.
@@ -54,7 +95,13 @@ type gatedCredentials struct {
 // ServerHandshake implements credentials.TransportCredentials.
 func (c gatedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	gated := newGatedConnection(connection, c.gate)
-	gated.waitToRead() // gRPC then allocates the state of the connection. If this fails, so does the first read.
+	// If the Limiter closes the socket before gRPC has set its options, gRPC drops gated without a Close.
+	runtime.AddCleanup(gated, func(isReading *atomic.Bool) {
+		if isReading.Swap(false) {
+			c.gate.FinishRead()
+		}
+	}, gated.isReading)
+	gated.waitUntilAdmitted(gated.startRead) // gRPC then allocates the state of the connection. If this fails, so does the first read.
 	return c.TransportCredentials.ServerHandshake(gated)
 }
 
@@ -63,7 +110,10 @@ type gatedConnection struct {
 	gate   MemoryGate
 	socket syscall.RawConn
 	// isReading is set from a successful StartRead until the next read or Close.
-	isReading, isClosed atomic.Bool
+	isReading *atomic.Bool
+	isClosed  atomic.Bool
+	// exemptBytes is what remains of exemptHTTPBytes, or negative.
+	exemptBytes atomic.Int64
 	// readSocket is the method value of readIfAdmitted, so that a read allocates nothing.
 	readSocket func(descriptor uintptr) bool
 	read       readyRead
@@ -79,7 +129,7 @@ type readyRead struct {
 }
 
 func newGatedConnection(connection net.Conn, gate MemoryGate) *gatedConnection {
-	c := &gatedConnection{TCPConn: connection.(*net.TCPConn), gate: gate}
+	c := &gatedConnection{TCPConn: connection.(*net.TCPConn), gate: gate, isReading: new(atomic.Bool)}
 	c.socket, _ = c.SyscallConn() // It fails only for a nil connection.
 	c.readSocket = c.readIfAdmitted
 	return c
@@ -88,10 +138,25 @@ func newGatedConnection(connection net.Conn, gate MemoryGate) *gatedConnection {
 func (c *gatedConnection) startRead() <-chan struct{} {
 	retry := c.gate.StartRead()
 	if retry == nil {
-		if c.isReading.Store(true); c.isClosed.Load() {
-			c.finishRead()
-		}
+		c.markReading()
 	}
+	return retry
+}
+
+func (c *gatedConnection) markReading() {
+	if c.isReading.Store(true); c.isClosed.Load() {
+		c.finishRead()
+	}
+}
+
+// startExemptRead is startRead within exemptHTTPBytes. It polls, because memory for it can return long before the gate opens.
+func (c *gatedConnection) startExemptRead() <-chan struct{} {
+	if c.gate.StartRead() == nil || c.gate.StartExemptRead() {
+		c.markReading()
+		return nil
+	}
+	retry := make(chan struct{})
+	time.AfterFunc(exemptPollInterval, func() { close(retry) })
 	return retry
 }
 
@@ -101,9 +166,9 @@ func (c *gatedConnection) finishRead() {
 	}
 }
 
-// waitToRead fails once the socket is closed, so that the connection's memory is freed while the gate admits no read.
-func (c *gatedConnection) waitToRead() bool {
-	for retry := c.startRead(); retry != nil; retry = c.startRead() {
+// waitUntilAdmitted repeats startRead until that succeeds. It fails once the socket is closed, so that the connection's memory is freed while the gate admits no read.
+func (c *gatedConnection) waitUntilAdmitted(startRead func() <-chan struct{}) bool {
+	for retry := startRead(); retry != nil; retry = startRead() {
 		if c.socket.Control(func(uintptr) {}) != nil {
 			return false
 		}
@@ -116,7 +181,11 @@ func (c *gatedConnection) waitToRead() bool {
 func (c *gatedConnection) Read(buffer []byte) (int, error) {
 	c.finishRead()
 	byteCount, err := c.TCPConn.Read(buffer)
-	if byteCount > 0 && !c.waitToRead() {
+	startRead := c.startRead
+	if c.exemptBytes.Add(-int64(byteCount)) >= 0 {
+		startRead = c.startExemptRead
+	}
+	if byteCount > 0 && !c.waitUntilAdmitted(startRead) {
 		return 0, net.ErrClosed
 	}
 	return byteCount, err

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -23,6 +26,8 @@ import (
 type testGate struct {
 	retry                   atomic.Pointer[chan struct{}]
 	readCount, refusedCount atomic.Int64
+	isExhausted             atomic.Bool
+	exemptCheckCount        atomic.Int64
 }
 
 func (g *testGate) StartRead() <-chan struct{} {
@@ -35,6 +40,15 @@ func (g *testGate) StartRead() <-chan struct{} {
 }
 
 func (g *testGate) FinishRead() { g.readCount.Add(-1) }
+
+func (g *testGate) StartExemptRead() bool {
+	defer g.exemptCheckCount.Add(1)
+	if g.isExhausted.Load() {
+		return false
+	}
+	g.readCount.Add(1)
+	return true
+}
 
 func (g *testGate) setClosed(isClosed bool) {
 	var next *chan struct{}
@@ -51,12 +65,13 @@ func startGatedServer(t *testing.T, protocol string, gate MemoryGate, limiter *L
 	socket, err := limiter.OpenListener("127.0.0.1:0")
 	require.NoError(t, err)
 	if protocol == "http" {
-		server := &http.Server{Handler: http.NotFoundHandler()}
+		server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})}
+		GateRequests(server)
 		go server.Serve(GateListener(socket, gate)) //nolint:errcheck // It ends with Close.
 		t.Cleanup(func() { require.NoError(t, server.Close()) })
 		transport := new(http.Transport)
 		return func(ctx context.Context) error {
-			request, _ := http.NewRequestWithContext(ctx, http.MethodHead, "http://"+socket.Addr().String(), nil)
+			request, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+socket.Addr().String(), nil)
 			response, err := transport.RoundTrip(request)
 			if err != nil {
 				return err
@@ -120,28 +135,97 @@ func TestConnectionsAreAcceptedWhileTheGateIsClosed(t *testing.T) {
 }
 
 func TestHealthCheckIsAnsweredWhileTheGateIsClosed(t *testing.T) {
-	socket, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	gate, server := new(testGate), &http.Server{Handler: http.NotFoundHandler()}
+	for _, protocol := range []string{"http", "https", "h2"} {
+		t.Run(protocol, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			gate, server := new(testGate), httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+			server.Listener, server.EnableHTTP2 = GateListener(server.Listener, gate), protocol == "h2"
+			GateRequests(server.Config)
+			LimitRequestMemory(server.Config)
+			if protocol == "http" {
+				server.Start()
+			} else {
+				server.StartTLS()
+			}
+			defer server.Close()
+			defer gate.setClosed(false)
+			gate.setClosed(true)
+			// startRequest uses a new connection.
+			startRequest := func(method string, queryBytes int) chan error {
+				transport, result := server.Client().Transport.(*http.Transport).Clone(), make(chan error, 1)
+				go func() {
+					defer transport.CloseIdleConnections()
+					request, _ := http.NewRequestWithContext(ctx, method, server.URL+"/healthz?"+strings.Repeat("~", queryBytes), nil)
+					response, err := transport.RoundTrip(request)
+					if err == nil {
+						err = response.Body.Close()
+					}
+					result <- err
+				}()
+				return result
+			}
+			gate.isExhausted.Store(true)
+			check := startRequest(http.MethodGet, 0)
+			require.Eventually(t, func() bool { return gate.exemptCheckCount.Load() > 1 || len(check) > 0 }, time.Minute, time.Millisecond)
+			require.Empty(t, check, "a health check while memory is exhausted")
+			smallPost, largeGet := startRequest(http.MethodPost, 0), startRequest(http.MethodGet, exemptHTTPBytes)
+			gate.isExhausted.Store(false)
+			require.NoError(t, <-check)
+			time.Sleep(exemptPollInterval)
+			require.Eventually(t, func() bool { return gate.readCount.Load() == 0 }, 30*time.Second, time.Millisecond, "a waiting request counts as a read")
+			require.Empty(t, smallPost)
+			require.Empty(t, largeGet)
+			gate.setClosed(false)
+			require.NoError(t, <-smallPost)
+			require.NoError(t, <-largeGet)
+		})
+	}
+}
+
+func TestGRPCHealthCheckIsAnsweredWhileTheGateIsClosed(t *testing.T) {
+	gate, result := new(testGate), make(chan error, 1)
 	gate.setClosed(true)
-	go server.Serve(GateListener(socket, gate)) //nolint:errcheck // It ends with Close.
-	defer server.Close()                        //nolint:errcheck // It has no pending data.
-	result := make(chan error, 1)
-	go func() {
-		response, err := (&http.Client{Transport: new(http.Transport)}).Get("http://" + socket.Addr().String() + "/healthz")
-		if err == nil {
-			err = response.Body.Close()
-		}
-		result <- err
-	}()
+	sendRequest := startGatedServer(t, "grpc", gate, NewLimiter(100))
+	go func() { result <- sendRequest(t.Context()) }()
 	require.Eventually(t, func() bool { return gate.refusedCount.Load() > 0 || len(result) > 0 }, time.Minute, time.Millisecond)
 	var violation error
 	if len(result) == 0 {
-		violation = errors.New("the request for /healthz waits for the gate")
+		violation = errors.New("the call of grpc.health.v1 waits for the gate")
 	}
 	gate.setClosed(false)
 	require.NoError(t, <-result)
 	knownbug.ExpectFailure(t, "overload_fails_liveness", violation)
+}
+
+// evictingGate closes the connections of limiter whenever it admits a read.
+type evictingGate struct {
+	testGate
+	limiter    *Limiter
+	hasEvicted atomic.Bool
+}
+
+func (g *evictingGate) StartRead() <-chan struct{} {
+	defer g.hasEvicted.Store(true)
+	g.limiter.CloseConnections(false)
+	return g.testGate.StartRead()
+}
+
+func TestConnectionThatIsEvictedAtTheGateLeavesNoReadUnfinished(t *testing.T) {
+	gate := &evictingGate{limiter: NewLimiter(100)}
+	socket, err := gate.limiter.OpenListener("127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer(grpc.Creds(GateCredentials(insecure.NewCredentials(), gate)))
+	go server.Serve(socket) //nolint:errcheck // It ends with Stop.
+	defer server.Stop()
+	sender, err := net.Dial("tcp", socket.Addr().String())
+	require.NoError(t, err)
+	defer sender.Close() //nolint:errcheck // It has sent nothing.
+	require.Eventually(t, func() bool {
+		runtime.GC()
+		return gate.hasEvicted.Load() && gate.readCount.Load() == 0
+	}, 30*time.Second, 10*time.Millisecond)
 }
 
 func TestReadOfAClosedSocketEndsWhileTheGateIsClosed(t *testing.T) {
