@@ -22,11 +22,11 @@ func (v *View) IsLowOnSpace(group int) bool {
 
 // GetPulledRecordsBound returns the slot up to which no other group needs the reports of ownGroup. A group that the layout
 // lacks, or that is joining, was added or activated after StateSlot, and needs none up to there: see cluster.Store.WaitUntilStateSlotIsDecided.
-// Before version 6 no such wait need follow an activation, so a joining group counts.
+// Before version 6 no such wait need follow an activation, so a joining group counts. So does one that only ClusterState lacks.
 func (v *View) GetPulledRecordsBound(ownGroup int) state.Slot {
-	bound := v.StateSlot
+	bound, knownGroups := v.StateSlot, v.ClusterState.GetGroups()
 	for group := range v.Groups {
-		isJoining := v.GetActiveVersion() >= wire.Version6 && v.ClusterState.Groups[group].Phase == clusterv1.Group_JOINING
+		isJoining := v.GetActiveVersion() >= wire.Version6 && group < len(knownGroups) && knownGroups[group].Phase == clusterv1.Group_JOINING
 		if group != ownGroup && !v.Layout.IsGroupRemoved(group) && !isJoining {
 			bound = min(bound, v.Groups[group].MajorityDurable)
 		}

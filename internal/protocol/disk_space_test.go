@@ -35,3 +35,13 @@ func TestJoiningGroupKeepsNoRecordsFromVersion6(t *testing.T) {
 	view.ClusterState.Groups[1].Phase = clusterv1.Group_ACTIVE
 	require.EqualValues(t, 7, view.GetPulledRecordsBound(0))
 }
+
+// A store that was copied from a peer can name a group that the node's cached state lacks.
+func TestGroupThatTheClusterStateLacksKeepsRecords(t *testing.T) {
+	view := protocoltest.NewContext(protocoltest.NewLayout(3, 1), 0).View
+	view.ClusterState, view.StateSlot = cluster.NewFirstState(view.Layout), 100
+	view.ClusterState.ActiveVersion = wire.Version6
+	view = view.WithLayout(view.Layout.WithGroupCount(2))
+	view.Groups[1].MajorityDurable = 7
+	require.EqualValues(t, 7, view.GetPulledRecordsBound(0))
+}

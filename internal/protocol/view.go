@@ -28,7 +28,8 @@ type View struct {
 	ClusterState *cluster.State
 	// StateSlot is a slot of group 0 through which ClusterState has every update.
 	StateSlot state.Slot
-	// Layout is that of ClusterState, and sizes the slices below. A role's Context.Layout follows it.
+	// Layout is that of ClusterState, with any further groups that the node or its store belongs to or names.
+	// It sizes the slices below. A role's Context.Layout follows it.
 	Layout topology.Layout
 	// ClockOffset is cluster time minus monotonic time.
 	ClockOffset  time.Duration
