@@ -149,7 +149,7 @@ Independent, model-run tests of the later fixes also reviewed the tests that tho
 | --- | --- |
 | be5071e: the simulator restarts a process that takes itself for replaced | Weaker. It now fails unless a clock fault or a second process preceded that, but any clock fault of the run suffices. |
 | dbb585d, abe3366 | Slightly looser, as their fixes require. |
-| eff46cd: the tests of revocation imported nothing | Weaker. Restored by `TestAbandonedRequestsAreRevokedBeforeTheFirstWrite`. |
+| eff46cd: the tests of revocation imported nothing | Weaker. Restored by `TestAbandonedRequestsAreRevokedBeforeTheFirstWrite`, which 9c5416e removed when [a fence](import-fence.md) replaced that revocation. Its successor is `importer.TestBatchOfAnEndedImportCannotApplyAfterALaterImport`. |
 | 646e52c: any ten writes commit during a snapshot copy, instead of all in 500 ms | Weaker. It now requires the first ten. |
 | 73809b4: a backup no longer ignores an undecided difference that names a quarantined replica | The earlier test asserted a bug, but the new ones missed [another](bugs/decided_difference_fails_backups.md). |
 | 8697c04: learners get a second of uptime before they must start a generation within 100 ms | Weaker. Without it they take 599 ms, which is [the cost of that fix](bugs/claim_slot_errors.md). |

@@ -22,3 +22,8 @@ If one no longer has those records, the token expires. The comparison's throughp
 Both belong to [the difference that no majority decides](undecided_difference_keeps_serving.md). The [wait for the pass](feed_waits_for_whole_pass.md) remains.
 
 **Tests.** `feed.TestFeedRefusesOnlyTheSlotInWhichReplicasDiffer`, `feed.TestFeedDeliversNoUndecidedSlotThatItCannotCompare`, `scrub.TestOnlyADisputeThatNoMajorityEndsLeavesUndecidedSlots`.
+
+The expected failure in `divergence/dispute_test.go` required that the detector never confirm the disputed slot. The fix inverted it: `TestDisputedWriteIsConfirmedOnlyAfterItsDispute` requires the confirmation once the dispute has ended,
+because the feed's readers now refuse the write instead. That test therefore does not show the fix.
+
+No test covers `feedBackend.GetUndecidedSlots` in `server/backend.go`, which passes the scrubber's range to the feed: the feed's tests use a mock backend. Only the runs on real processes have exercised it.

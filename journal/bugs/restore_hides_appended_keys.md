@@ -28,4 +28,4 @@ A model-run test of this fix found two mistakes in its first version:
 
 **Cost.** One more pass over a backup that is ahead. A key that only looks appended also counts.
 
-**Tests.** `backup/appended_keys_test.go` and `importer/appended_keys_test.go`, whose last test is expected to fail.
+**Tests.** `backup/appended_keys_test.go` and `importer/appended_keys_test.go`, whose last two tests are expected to fail.

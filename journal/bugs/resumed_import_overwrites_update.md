@@ -15,6 +15,7 @@ A model-run test of this fix resumed with changed input. That was refused, but o
 could also be written before the refusal. A resumption now reads and checks the input up to the last receipt before it writes anything, and holds the records without one in memory, as the earlier run did.
 
 Receipts are missing before version 6, and go with a removed group. A resumption is then refused without `--allow-rewrite`, unless the earlier run wrote nothing after its checkpoint.
+`backup.TestImportResumesACheckpointWithoutReceiptsOnlyWithAllowRewrite` shows the refusal and the flag.
 
 **What remains (open).** In those two cases a running import still repeats a batch that it has revoked or that has expired. Failing instead would end every import on a slow link, which needs the revocation.
 

@@ -67,3 +67,13 @@ func TestDetectorFindsAKeyThatIsYearsAheadAfterAHexadecimalPrefix(t *testing.T) 
 	}
 	knownbug.ExpectFailure(t, "restore_hides_appended_keys", violation)
 }
+
+func TestDetectorFindsAKeyThatIsACenturyAhead(t *testing.T) {
+	const slotsPerYear = uint64(365 * 24 * time.Hour / txn.SlotWidth)
+	var violation error
+	key := "{outbox}/" + txn.NewPosition(157*slotsPerYear, 1).String()
+	if _, isAhead := new(FutureKeyDetector).FindPosition(key, 57*slotsPerYear); !isAhead {
+		violation = fmt.Errorf("the appended key %s, with a lead of 100 years, counts as another kind of ID", key)
+	}
+	knownbug.ExpectFailure(t, "restore_hides_appended_keys", violation)
+}

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -51,7 +52,9 @@ func TestErrorOfASettingIsNotTransient(t *testing.T) {
 		startMockStorage(t, http.NotFound)
 		t.Setenv("AWS_ENDPOINT_URL", "")
 		t.Setenv("AWS_ENDPOINT_URL_S3", test.endpoint)
+		startTime := time.Now()
 		_, err := ListNames(t.Context(), test.location)
+		require.Less(t, time.Since(startTime), 20*time.Second, "the request was repeated as in an outage after the error %q", expectedError)
 		require.ErrorContains(t, err, expectedError)
 		require.False(t, IsTransient(err), expectedError)
 	}
