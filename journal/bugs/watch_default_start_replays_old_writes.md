@@ -18,6 +18,8 @@ The first version judged an answer's lag after the last request had timed out, a
 
 **What remains (open).** If a group keeps deciding with a steady lag of 0.75 to 2 s, the start is older than a second by as much. Its decided slots are then the same as those of a group whose clocks are behind,
 which would commit a write after the call at that old a position. No rule on those slots can both keep the second and skip nothing.
+A model-run test of the second fix saw that start on real processes too: in 8 of 1,550 watches, with one node restarting and another region cut off or paused, and in none of 823 after plain kills of a majority.
+By the code, a replica that advances by one slot while its lag grows passes as one with a steady lag.
 
 | Option | Why not |
 | --- | --- |

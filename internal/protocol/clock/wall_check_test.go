@@ -10,6 +10,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/protocol/clock"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -55,6 +56,20 @@ func TestStartOfABareMajorityConfirmsNoWallClockThatIsBehind(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestStartOfABareMajorityIgnoresOneWallClockThatIsBehind(t *testing.T) {
+	n, _ := startNetwork(t)
+	n.stepWalls(-time.Second, 0)
+	n.setRegionsSilent(true, 3, 4)
+	n.restartAllHosts(5 * time.Second)
+	n.runFor(settlingTime)
+	require.True(t, n.isSynchronized())
+	var violation error
+	if clockError := slices.Min(n.listErrors()); clockError < -maxConfirmedError {
+		violation = fmt.Errorf("cluster time is %v from the correct wall clocks", clockError)
+	}
+	knownbug.ExpectFailure(t, "start_takes_lowest_clock", violation)
 }
 
 func TestCorrectMajorityConfirmsClusterTime(t *testing.T) {
