@@ -9,6 +9,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
 func TestMajorityThatIsConnectedOnlyThroughAnotherGroupCommits(t *testing.T) {
@@ -70,5 +71,28 @@ func TestReplicaThatStartsWithoutADirectLinkToItsGroupCounts(t *testing.T) {
 		}
 		knownbug.ExpectFailure(t, "relayed_majority_stops", violation)
 		unblockLinks()
+	})
+}
+
+// Replica 0 restarts with a link to replica 1 alone, and so measures only two clocks of five.
+func TestReplicaThatStartsWithOneDirectLinkCompletesAMajorityOfFive(t *testing.T) {
+	t.Parallel()
+	runAvailabilityScript(t, 5, func(s *script, f *availabilityInjector) {
+		f.stopReplica(s.hosts[2])
+		f.blockPair(s.hosts[0], s.hosts[3])
+		f.blockPair(s.hosts[0], s.hosts[4])
+		f.restartReplicas(s.hosts[:1])
+		require.True(t, f.checkCommits())
+		f.stopReplica(s.hosts[3])
+		s.runFor(5 * time.Second)
+		require.Len(t, f.findQuorum(), 3)
+		var violation error
+		if s.commitWithRetries(s.newCounterRequest(txn.Add), s.hosts[1], 20*time.Second, true) == nil {
+			require.False(t, s.hosts[0].process.node.GetStatus().Synchronized)
+			violation = errors.New("group 0 commits nothing although nodes 0 and 4 have direct links to node 1")
+		}
+		knownbug.ExpectFailure(t, "starting_replica_lacks_cluster_time", violation)
+		// One more direct link suffices for the commits that runAvailabilityScript requires.
+		f.blockedPairs = f.blockedPairs[:1]
 	})
 }
