@@ -124,6 +124,7 @@ those commits tried and removed survive only as their descriptions here.
 - [The cost of the fixes at the limits of load and data](cost-of-the-limit-fixes.md)
 - [Runs of the third release](third-release-runs.md)
 - [Runs of the fifth release](fifth-release-runs.md)
+- [Runs of the sixth release on one host](sixth-release-runs.md)
 - [What the fixes of version 6 cost](cost-of-version-6.md)
 - [Runs of `peak_faults.toml`](peak-faults-runs.md)
 - [Further measurements](further-measurements.md)
