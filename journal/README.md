@@ -141,4 +141,5 @@ those commits tried and removed survive only as their descriptions here.
 - [Promise audit](promise-audit.md)
 - [Contradictions and dropped promises](promises-reconciled.md)
 - [Release checks: seeds, upgrades and earlier bugs](release-checks.md)
+- [The last audit of the sixth release](sixth-release-audit.md)
 - [A test suite that passes on 2 cores](test-suite.md)
